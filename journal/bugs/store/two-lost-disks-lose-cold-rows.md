@@ -32,7 +32,7 @@ The same holds for a full snapshot. To do better, a server must prove that an ob
 `known_issue_a_store_that_has_lagged_since_before_a_full_snapshot_supplies_unchanged_rows` shows it.
 
 **Later: evicted objects.** Their rows have been in memory, so the server can hold the evidence itself. An eviction now records a 64-bit checksum with the size, and every installation checks it.
-If no store accepts a read, a miss or a base tries once more with a *fallback query*, which only the objects without a checksum limit. A mismatch ends that, and the cluster blocks as before.
+If no store accepts a read, a miss or a base tries once more with a *fallback query*, which only the objects without a checksum limit. A mismatch [ends that for the store that sent the rows](refused-rows-end-every-fallback.md), and the cluster blocks as before if no other has them.
 The first query stays strict, since the third store is always slightly behind and would fail many checks.
 
 `a_lagging_store_supplies_the_unchanged_evicted_rows_of_a_later_full_snapshot` shows it, and `a_lagging_store_supplies_no_evicted_object_that_a_later_full_snapshot_has_changed` the mismatch.

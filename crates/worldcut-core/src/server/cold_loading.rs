@@ -65,6 +65,8 @@ struct ReadSlot {
     failure_time: Option<Time>,
     /// The replies that could not be decoded. Each one moves the next read to another store.
     error_count: usize,
+    /// The stores that have sent those replies.
+    rejected_stores: BTreeSet<NodeId>,
     retry_time: Time,
     /// No store has accepted the last read, so the next one accepts older snapshots.
     needs_fallback: bool,
@@ -253,6 +255,7 @@ impl ReadSlot {
             self.failure_time.get_or_insert(now);
         } else if state == Ok(ReadState::Finished) {
             (self.failure_time, self.error_count) = (None, 0);
+            self.rejected_stores.clear();
         }
         let has_ended = match &state {
             Ok(ReadState::Installing) => false,
@@ -260,11 +263,9 @@ impl ReadSlot {
                 let is_refused = read.fetch.list_possible_sources().count() < store_count;
                 let delay = if is_unavailable { RETRY_DELAY } else { STALL_DELAY };
                 let is_due = is_refused && now >= read.progress_time + delay;
-                // An error may have been the failed check of an earlier fallback.
                 self.needs_fallback = is_due
                     && is_unavailable
                     && !read.is_fallback
-                    && self.error_count == 0
                     && shard.residency.has_evicted_objects();
                 is_due && read.snapshot < newest || self.needs_fallback
             }
@@ -272,6 +273,7 @@ impl ReadSlot {
             Err(error) => {
                 tracing::error!(shard = %shard.id, %error, "cannot load cold rows from the archive");
                 (self.error_count, self.retry_time) = (self.error_count + 1, now + STALL_DELAY);
+                self.rejected_stores.extend(read.fetch.get_source());
                 true
             }
         };
@@ -521,9 +523,12 @@ impl Server {
         let is_fallback = std::mem::take(&mut loader.slots[index].needs_fallback);
         let fallback = is_fallback.then(|| table.residency.build_fallback_query(&query)).flatten();
         let stores = loader.rank_stores(self.config.id, shard, index, self.placement.as_ref()?);
-        let min_epoch = query.min_epoch;
-        let mut read = self.create_read(now, shard, fallback.unwrap_or(query), snapshot, stores);
-        (read.min_epoch, read.is_fallback) = (min_epoch, is_fallback);
+        let sent_query = fallback.unwrap_or_else(|| query.clone());
+        let mut read = self.create_read(now, shard, sent_query, snapshot, stores);
+        (read.min_epoch, read.is_fallback) = (query.min_epoch, is_fallback);
+        if is_fallback {
+            read.exclude_from_fallback(&loader.slots[index].rejected_stores, &query);
+        }
         Some(read)
     }
 

@@ -1,9 +1,10 @@
 //! One fetch of cold rows, from its request to the installation of each object.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use worldcut_protocol::archive::{BlockError, Fetch, ObjectSet};
-use worldcut_protocol::ids::{Epoch, ObjectId};
+use worldcut_protocol::archive::{BlockError, Fetch, ObjectSet, RowQuery, Selection};
+use worldcut_protocol::ids::{Epoch, NodeId, ObjectId};
 use worldcut_protocol::node::{JobClass, Time};
 
 use super::decoding::{DecodeQueue, LoadStep};
@@ -56,6 +57,18 @@ impl ColdRead {
             progress_time: now,
             objects,
             rows: ColdRows::default(),
+        }
+    }
+
+    /// Sends `strict_query` to `stores` instead of the fallback query. They have supplied invalid rows, and
+    /// would otherwise keep answering before a store with a newer snapshot.
+    pub(super) fn exclude_from_fallback(
+        &mut self,
+        stores: &BTreeSet<NodeId>,
+        strict_query: &RowQuery,
+    ) {
+        for store in stores {
+            self.fetch.override_selection(*store, Selection::Rows(strict_query.clone()));
         }
     }
 

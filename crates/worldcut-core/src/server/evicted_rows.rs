@@ -24,6 +24,7 @@ pub(super) struct EvictedRows {
     taken_count: usize,
     /// Since when no store has been able to supply the rows.
     pub failure_time: Option<Time>,
+    strict_query: RowQuery,
     /// See [`crate::world::Residency::build_fallback_query`].
     fallback_query: Option<RowQuery>,
 }
@@ -79,8 +80,16 @@ impl Server {
         let fallback_query = residency.build_fallback_query(&query);
         let error_count = self.run.rewrite.read_error_count;
         let stores = rank_stores(self.config.id, shard, error_count, self.placement.as_ref()?);
-        let read = self.create_read(Time::ZERO, shard, query, self.executor.complete, stores);
-        Some(EvictedRows { read, objects, taken_count: 0, failure_time: None, fallback_query })
+        let read =
+            self.create_read(Time::ZERO, shard, query.clone(), self.executor.complete, stores);
+        Some(EvictedRows {
+            read,
+            objects,
+            taken_count: 0,
+            failure_time: None,
+            strict_query: query,
+            fallback_query,
+        })
     }
 
     /// Continues the read for the current base with its fallback query, if no store has the newest snapshot.
@@ -91,13 +100,18 @@ impl Server {
         effects: &mut Effects,
     ) {
         let (complete, rewrite) = (self.executor.complete, &mut self.run.rewrite);
-        // Each failed check costs the base another cut.
-        let has_failed = rewrite.read_error_epoch == Some(complete);
         let Some((shard, rows)) = rewrite.get_evicted_rows() else { return };
-        let is_due = !has_failed && rows.read.snapshot == complete && rows.failure_time.is_some();
+        let is_due = rows.read.snapshot == complete && rows.failure_time.is_some();
         let Some(query) = rows.fallback_query.take_if(|_| is_due) else { return };
+        let strict_query = rows.strict_query.clone();
         let stores = rank_stores(self.config.id, shard, 0, placement);
-        let read = self.create_read(now, shard, query, complete, stores);
+        let mut read = self.create_read(now, shard, query, complete, stores);
+        // Each failed check costs the base another cut, so a store gets one attempt.
+        if let Some((snapshot, stores)) = self.run.rewrite.rejected_stores.get(&shard)
+            && *snapshot == complete
+        {
+            read.exclude_from_fallback(stores, &strict_query);
+        }
         if let Some((_, rows)) = self.run.rewrite.get_evicted_rows() {
             std::mem::replace(&mut rows.read, read).fetch.cancel(&mut effects.sends);
         }

@@ -71,8 +71,8 @@ pub(super) struct Rewrite {
     pub needs_repair_cut: bool,
     /// The bases whose evicted rows were invalid. Each one moves the next read to another store.
     pub read_error_count: usize,
-    /// The newest complete snapshot at the last of those errors.
-    pub read_error_epoch: Option<Epoch>,
+    /// For each shard, the snapshot of the last such read, and the stores whose rows for it were invalid.
+    pub rejected_stores: BTreeMap<ShardId, (Epoch, BTreeSet<NodeId>)>,
     /// The stores that have delayed a base by [`STALL_TIMEOUT`], and have not answered since.
     silent_stores: BTreeSet<NodeId>,
 }
@@ -530,7 +530,13 @@ impl Server {
         if let EncoderState::Failed(error) = &base.state {
             tracing::error!(%shard, %error, "cannot read evicted rows from the archive");
             (has_failed, rewrite.read_error_count) = (true, rewrite.read_error_count + 1);
-            rewrite.read_error_epoch = Some(self.executor.complete);
+            if let Some(EvictedRows { read, .. }) = &base.evicted_rows {
+                let (snapshot, stores) = rewrite.rejected_stores.entry(shard).or_default();
+                if std::mem::replace(snapshot, read.snapshot) != read.snapshot {
+                    stores.clear();
+                }
+                stores.extend(read.fetch.get_source());
+            }
         }
         let is_finished =
             matches!(base.state, EncoderState::Finished) && backlog == 0 && !must_wait;

@@ -50,6 +50,8 @@ pub struct Fetch {
     to: Epoch,
     history: HistoryId,
     selection: Selection,
+    /// These stores are asked for another selection.
+    selection_overrides: BTreeMap<NodeId, Selection>,
     is_urgent: bool,
     stores: Vec<Candidate>,
     next_store_index: usize,
@@ -187,6 +189,7 @@ impl Fetch {
             to: to.epoch,
             history: to.history,
             selection: Selection::All,
+            selection_overrides: BTreeMap::new(),
             is_urgent: false,
             stores: stores.into_iter().map(Candidate::new).collect(),
             next_store_index: 0,
@@ -208,6 +211,16 @@ impl Fetch {
     /// Limits the fetch to `selection`. It must precede the first [`Self::poll`].
     pub fn with_selection(self, selection: Selection) -> Self {
         Self { selection, ..self }
+    }
+
+    /// Asks `store` for `selection` instead. It must precede the first [`Self::poll`].
+    pub fn override_selection(&mut self, store: NodeId, selection: Selection) {
+        self.selection_overrides.insert(store, selection);
+    }
+
+    /// Returns the store of the current stream, which may have ended.
+    pub fn get_source(&self) -> Option<NodeId> {
+        self.stream.as_ref().map(|stream| stream.store)
     }
 
     /// Sets whether play or a person waits for a [`Selection::Rows`]. The store then reads it before
@@ -357,7 +370,8 @@ impl Fetch {
     ) {
         self.sequence += 1;
         let Self { fetch_id, sequence, shard, to, history, is_urgent, .. } = *self;
-        let (origins, selection) = (self.origins.clone(), self.selection.clone());
+        let selection = self.selection_overrides.get(&store).unwrap_or(&self.selection);
+        let (origins, selection) = (self.origins.clone(), selection.clone());
         let request = FetchRequest {
             fetch_id,
             sequence,

@@ -15,6 +15,7 @@ use crate::support::*;
 
 /// An offline player of shard 1.
 const PAYEE: usize = 4;
+const LIMIT_BYTES: usize = 100_000;
 
 fn start_evicting_cluster() -> Result<Simulation> {
     let plan = Plan { has_views: false, ..build_manual_plan() };
@@ -90,14 +91,25 @@ fn a_store_that_has_lagged_since_before_a_crash_supplies_the_new_owner() -> Resu
 /// Stops the third store before a full snapshot, from which the next owner of shard 1 loads every object.
 /// That owner then evicts them. With `is_changed`, a payment to [`PAYEE`] precedes that snapshot.
 fn evict_rows_of_later_full_snapshot(is_changed: bool) -> Result<Simulation> {
-    const LIMIT_BYTES: usize = 100_000;
-    let plan = Plan { has_views: false, max_padding_bytes: 2 * LIMIT_BYTES, ..build_manual_plan() };
-    let mut simulation = start_cluster(plan.with_resident_limit(LIMIT_BYTES))?;
-    save_and_evict(&mut simulation)?;
+    let mut simulation = start_limited_cluster()?;
     simulation.power_off(&[STORES[2]]);
     if is_changed {
         pay_player(&mut simulation, PAYEE)?;
     }
+    let mut simulation = reload_and_evict(simulation)?;
+    lose_current_disks(&mut simulation, STORES[2])?;
+    Ok(simulation)
+}
+
+fn start_limited_cluster() -> Result<Simulation> {
+    let plan = Plan { has_views: false, max_padding_bytes: 2 * LIMIT_BYTES, ..build_manual_plan() };
+    let mut simulation = start_cluster(plan.with_resident_limit(LIMIT_BYTES))?;
+    save_and_evict(&mut simulation)?;
+    Ok(simulation)
+}
+
+/// Makes the next owner of shard 1 load every object from a new full snapshot, and evict them.
+fn reload_and_evict(mut simulation: Simulation) -> Result<Simulation> {
     let request = request_retained_snapshot(&mut simulation, true);
     wait_for_snapshot(&mut simulation, request)?;
     force_rollback(&mut simulation, SERVERS[1])?;
@@ -106,8 +118,28 @@ fn evict_rows_of_later_full_snapshot(is_changed: bool) -> Result<Simulation> {
     let action = simulation.submit_action(1, padding);
     wait_for_result(&mut simulation, action)?;
     save_and_evict(&mut simulation)?;
-    lose_current_disks(&mut simulation, STORES[2])?;
     Ok(simulation)
+}
+
+#[test]
+fn a_lagging_store_supplies_evicted_rows_after_those_of_an_older_disk_were_refused() -> Result {
+    for has_miss in [false, true] {
+        let mut simulation = start_limited_cluster()?;
+        simulation.inject_fault(Fault::BackUpDisks, Duration::ZERO);
+        pay_player(&mut simulation, PAYEE)?;
+        save_and_evict(&mut simulation)?;
+        simulation.power_off(&[STORES[2]]);
+        let mut simulation = reload_and_evict(simulation)?;
+        simulation.inject_fault(Fault::RevertDisk(STORES[0]), milliseconds(500));
+        simulation.inject_fault(Fault::WipeDisk(STORES[1]), milliseconds(500));
+        let payment = has_miss.then(|| submit_payment(&mut simulation, 0, PAYEE));
+        simulation.request_snapshot();
+        simulation.run_for(Duration::from_secs(10))?;
+        simulation.power_on(&[STORES[2]], milliseconds(500));
+        payment.map_or(Ok(()), |payment| wait_for_result(&mut simulation, payment))?;
+        check_rewrite(simulation, 20, 2)?;
+    }
+    Ok(())
 }
 
 #[test]
