@@ -194,10 +194,12 @@ impl MergeInputs {
     }
 
     /// Lists the first object and the size of each collapsed object, and of each page of the blocks
-    /// that `is_read` accepts.
+    /// that `is_read` accepts. A page has its stored size, or its estimated decoded size after
+    /// `scale_decoded_size` if that is larger.
     pub(super) fn list_sizes(
         &self,
         is_read: impl Fn(&PageIndex) -> bool,
+        scale_decoded_size: impl Fn(u64) -> u64,
     ) -> Vec<(ObjectId, usize)> {
         let mut sizes = Vec::new();
         for input in &self.inputs {
@@ -205,8 +207,14 @@ impl MergeInputs {
                 Input::Collapsed(run) => sizes.extend(run.list_sizes()),
                 Input::Paged(blocks) => {
                     let indexes = blocks.iter().filter_map(|it| it.entry.pages.as_deref());
-                    let pages = indexes.filter(|it| is_read(it)).flat_map(|index| &index.pages);
-                    sizes.extend(pages.map(|page| (page.first_object, page.length as usize)));
+                    let pages =
+                        indexes.filter(|it| is_read(it)).flat_map(PageIndex::list_size_estimates);
+                    sizes.extend(pages.map(|(page, size)| {
+                        (
+                            page.first_object,
+                            scale_decoded_size(size).max(page.length.into()) as usize,
+                        )
+                    }));
                 }
             }
         }

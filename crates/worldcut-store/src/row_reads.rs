@@ -312,6 +312,7 @@ pub(super) struct RowStream {
     pub chunk_count: u32,
     /// About how many stored bytes the read of one chunk takes.
     pub chunk_bytes: u64,
+    target_chunk_bytes: u64,
 }
 
 impl RowStream {
@@ -335,13 +336,17 @@ impl RowStream {
                 (ChunkPlan::From(first, OnceLock::new()), chunk_count, byte_count / chunk_count)
             }
         };
-        Self { view, layer, plan, chunk_count: chunk_count as u32, chunk_bytes }
+        Self { view, layer, plan, chunk_count: chunk_count as u32, chunk_bytes, target_chunk_bytes }
     }
 
     /// Divides the objects from `first` on into at most `chunk_count` ranges of similar sizes, and
     /// returns the first object of each.
     fn divide_objects(&self, first: ObjectId, inputs: &MergeInputs) -> Vec<ObjectId> {
-        let mut sizes = inputs.list_sizes(|index| self.view.is_read(index));
+        // Either limit of a chunk has the same weight, so a chunk exceeds neither more than twofold.
+        let scale_decoded_size = |size: u64| {
+            size.min(DECODED_BYTES_PER_CHUNK) * self.target_chunk_bytes / DECODED_BYTES_PER_CHUNK
+        };
+        let mut sizes = inputs.list_sizes(|index| self.view.is_read(index), scale_decoded_size);
         sizes.retain(|(object, _)| *object > first);
         sizes.sort_unstable();
         let total_bytes: usize = sizes.iter().map(|(_, size)| size).sum();

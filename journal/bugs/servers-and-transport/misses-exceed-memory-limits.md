@@ -13,7 +13,7 @@ A store's cache of collapsed deltas had no limit either. It now has 256 MiB.
 **Rows that compress well.** A page index has no decoded sizes, so after a lazy load a chunk could have 32 objects of 16 MiB, and a stream's chunk 255 times its 512 KiB.
 The layout bounds them without a new format: a block ends with the page that takes it past 1 MiB, so its other pages share that size, and LZ4's ratio bounds the last.
 Listed objects are divided by those estimates, and a stream has a chunk for each 8 MiB of them. They stay estimates: one large page among many small ones counts as their mean,
-so 32 such objects can reach about 18 MiB, and a stream still places its boundaries by stored sizes. A read that includes the last object of a block can take one more chunk.
+so 32 such objects can reach about 18 MiB. [Mixed rows](mixed-rows-stream-in-large-chunks.md) needed a second fix. A read that includes the last object of a block can take one more chunk.
 The tests are `a_read_of_listed_rows_that_compress_well_has_chunks_of_bounded_size` and `a_stream_of_rows_that_compress_well_has_chunks_of_bounded_size`.
 
 **Tests.** `a_read_of_large_listed_objects_has_chunks_of_bounded_size`, `only_a_limited_size_of_missed_objects_is_protected_from_eviction` and

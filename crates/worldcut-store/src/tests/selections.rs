@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use worldcut_protocol::archive::{
-    Block, Change, FetchEvent, HotTags, LayerId, ObjectSet, Operation, PagedWriter, RowFilter,
-    RowQuery, Selection, ShardImage,
+    Block, Change, FetchEvent, HotTags, LayerId, LayerWriter, ObjectSet, Operation, PagedWriter,
+    RowFilter, RowQuery, Selection, ShardImage,
 };
 use worldcut_protocol::bulk::Budget;
 use worldcut_protocol::codec::Slice;
@@ -207,20 +207,42 @@ fn a_read_of_large_listed_objects_has_chunks_of_bounded_size() {
 
 /// Returns the decoded size of each chunk of a read of `objects`, of which 24 have one row of `row_bytes` zeros.
 fn measure_chunks_of_zeros(row_bytes: usize, objects: ObjectSet) -> Vec<usize> {
+    let sizes = measure_paged_chunks(&vec![vec![0; row_bytes]; 24], objects);
+    assert_eq!(sizes.iter().sum::<usize>() / row_bytes, 24);
+    sizes
+}
+
+/// Lists changes that give one of `rows` to each object from 1 on.
+fn list_cold_changes(rows: &[Vec<u8>]) -> impl Iterator<Item = Change<'_>> {
+    (1..).map(get_object).zip(rows).map(|(object, row)| Change {
+        object,
+        key: RowKey::new(COLD_TAG, 0),
+        operation: Operation::Put(Slice(row)),
+    })
+}
+
+fn measure_paged_chunks(rows: &[Vec<u8>], objects: ObjectSet) -> Vec<usize> {
+    measure_chunks(objects, |layer| {
+        let mut writer = PagedWriter::new(layer, get_hot_tags());
+        let mut blocks =
+            Vec::from_iter(list_cold_changes(rows).filter_map(|it| writer.push_change(&it)));
+        writer.finish(&Default::default(), &mut blocks);
+        blocks
+    })
+}
+
+/// Returns the decoded size of each chunk of a read of `objects` from the base that `write_layer` returns.
+fn measure_chunks(
+    objects: ObjectSet,
+    write_layer: impl FnOnce(LayerId) -> Vec<Block>,
+) -> Vec<usize> {
     let mut cluster = Cluster::with_shard_count(1, 1);
-    let (layer, row) = (cluster.build_snapshot(true)[0].layer, vec![0; row_bytes]);
-    let (mut writer, key) = (PagedWriter::new(layer, get_hot_tags()), RowKey::new(COLD_TAG, 0));
-    let mut blocks = Vec::from_iter((1..=24).map(get_object).filter_map(|object| {
-        writer.push_change(&Change { object, key, operation: Operation::Put(Slice(&row)) })
-    }));
-    writer.finish(&Default::default(), &mut blocks);
-    cluster.send_write(&[0, 1, 2], &blocks);
+    let layer = cluster.build_snapshot(true)[0].layer;
+    cluster.send_write(&[0, 1, 2], &write_layer(layer));
     cluster.complete = layer.to;
     let selection = select_cold_rows(objects, layer.to);
     let blocks = fetch_blocks(&mut cluster, &[0, 1, 2], layer.to, &selection).unwrap();
-    let sizes = Vec::from_iter(blocks.iter().map(Block::get_decoded_size));
-    assert_eq!(sizes.iter().sum::<usize>() / row_bytes, 24);
-    sizes
+    blocks.iter().map(Block::get_decoded_size).collect()
 }
 
 #[test]
@@ -236,6 +258,28 @@ fn a_read_of_listed_rows_that_compress_well_has_chunks_of_bounded_size() {
 fn a_stream_of_rows_that_compress_well_has_chunks_of_bounded_size() {
     let sizes = measure_chunks_of_zeros(2_500_000, ObjectSet::From(ObjectId(0)));
     assert!(sizes.iter().all(|size| *size < 16 << 20), "{sizes:?}");
+}
+
+#[test]
+fn a_stream_of_compressible_and_random_rows_has_chunks_of_bounded_size() {
+    let (mut rows, mut rng) = (vec![vec![0; 2_500_000]; 24], rand_pcg::Pcg64::new(1, 1));
+    rows.extend((0..16).map(|_| Vec::from_iter((0..400_000).map(|_| rng.random::<u8>()))));
+    let sizes = measure_paged_chunks(&rows, ObjectSet::From(ObjectId(0)));
+    assert!(sizes.iter().all(|size| *size < 16 << 20), "{sizes:?}");
+}
+
+#[test]
+#[should_panic(expected = "a chunk exceeds 16 MiB")]
+fn known_issue_a_stream_of_unpaged_rows_that_compress_well_has_chunks_of_bounded_size() {
+    let rows = vec![vec![0; 2_500_000]; 24];
+    let sizes = measure_chunks(ObjectSet::From(ObjectId(0)), |layer| {
+        let mut writer = LayerWriter::new(layer);
+        let mut blocks =
+            Vec::from_iter(list_cold_changes(&rows).filter_map(|it| writer.push_change(&it)));
+        blocks.push(writer.finish(&Default::default()));
+        blocks
+    });
+    assert!(sizes.iter().all(|size| *size < 16 << 20), "a chunk exceeds 16 MiB: {sizes:?}");
 }
 
 #[test]
