@@ -297,9 +297,11 @@ pub(super) fn replace_aborted_program(context: LeaderContext, program_hash: u64)
 
 /// Removes from `joining` the servers whose build `checkpoint` lists as replaced, and then those with
 /// a prepared one, unless all have it. A reconstruction chooses its members before it has that catalog.
+/// Unless the type hash `is_locked`, a replaced build stays if most of `joining` have one.
 pub(super) fn exclude_inactive_builds(
     joining: &mut BTreeSet<NodeId>,
     checkpoint: &Catalog,
+    is_locked: bool,
     placement: &Placement,
     health: &Health,
 ) -> Result<(), String> {
@@ -307,7 +309,11 @@ pub(super) fn exclude_inactive_builds(
     let is_replaced = |server: &NodeId| {
         list_hashes(get_status(server)).any(|hash| checkpoint.replaced_programs.contains(&hash))
     };
-    if joining.iter().all(is_replaced) {
+    let replaced_count = joining.iter().filter(|server| is_replaced(server)).count();
+    if joining.is_empty() || !is_locked && 2 * replaced_count > joining.len() {
+        return Ok(());
+    }
+    if replaced_count == joining.len() {
         return Err(format!(
             "a patch has replaced the binary of {}; start them with the binary that last ran the world",
             join_names(&*joining)

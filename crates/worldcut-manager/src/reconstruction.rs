@@ -180,8 +180,9 @@ pub(super) fn plan_generation(
     let fixed_hash = (checkpoint.and_then(Catalog::get_fixed_type_hash))
         .filter(|hash| !list_live_servers(&next, health, Some(*hash)).joining.is_empty());
     let mut member_plan = list_live_servers(&next, health, fixed_hash);
-    if let Some(checkpoint) = checkpoint.filter(|_| fixed_hash.is_some()) {
-        exclude_inactive_builds(&mut member_plan.joining, checkpoint, &next, health)
+    if let Some(checkpoint) = checkpoint {
+        let is_locked = fixed_hash.is_some();
+        exclude_inactive_builds(&mut member_plan.joining, checkpoint, is_locked, &next, health)
             .map_err(StartError::Blocked)?;
     }
     next.members = member_plan.list_members(health, next.version);

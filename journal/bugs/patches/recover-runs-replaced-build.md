@@ -8,8 +8,8 @@ But the old build owned every shard, and made actions durable.
 **Cause.** The reconstruction chose the members before the stores' copy of the catalog was adopted, so it knew no replaced build. The leader then refused every member, and had no server for a further generation.
 
 **Fix.** The reconstruction applies that copy's list, and leaves out a prepared build beside the old one. If every server is refused it starts nothing, and names them.
-It does so only where it also keeps the type hash: the copy is of the last generation, and no shutdown has opened the lock.
+That needs a copy of the last generation. After a shutdown, a replaced build stays if most servers have it, as in an undo. My first version excluded none then, and a second tester saw one such server join, and cause a rollback.
 
-**Test.** `manager_recover_gives_no_shard_to_a_replaced_build`.
+**Tests.** `manager_recover_gives_no_shard_to_a_replaced_build` and `manager_recover_after_a_shutdown_admits_no_minority_with_a_replaced_build`.
 
-**Cost.** Such a recovery needs the patched binary, or any other that was never replaced.
+**Cost.** Such a recovery needs the patched binary, or any other that was never replaced. `up` does not restart the refused servers by itself meanwhile, so it takes `down`, `up` and a second `manager recover`.

@@ -352,18 +352,8 @@ fn an_activation_needs_the_standbys_of_every_machine() -> Result {
 
 #[test]
 fn a_server_that_has_missed_a_patch_of_code_gets_no_shard_until_its_program_is_allowed() -> Result {
-    let operator = Operator::start_cluster(Plan { build: Some(Build::Extended), ..build_plan(0) })?;
-    let server = NodeId::new(Role::Server, 3);
-    operator.0.use_simulation(|simulation| {
-        simulation.inject_fault(Fault::Pause(vec![server]), milliseconds(12_000));
-        simulation.run_for(milliseconds(4_000))
-    })?;
-    assert_eq!(operator.prepare_machines(Build::Corrected, 0..3)?, Ok(()));
-    assert_eq!(operator.activate_patch(Build::Corrected)?, Ok(()));
-    let status = operator.0.use_simulation(|simulation| {
-        simulation.run_for(milliseconds(20_000))?;
-        simulation.get_status()
-    })?;
+    let (operator, server) = patch_without_one_server()?;
+    let status = operator.0.use_simulation(Simulation::get_status)?;
     assert!(status.nodes[&server].is_up);
     operator.expect_build(Build::Corrected)?;
     let warning = "server-3 cannot take shards: a patch has replaced its binary";
@@ -378,8 +368,8 @@ fn a_server_that_has_missed_a_patch_of_code_gets_no_shard_until_its_program_is_a
     })
 }
 
-#[test]
-fn manager_recover_gives_no_shard_to_a_replaced_build() -> Result {
+/// Returns a cluster that runs [`Build::Corrected`], and the server that has missed that patch.
+fn patch_without_one_server() -> Result<(Operator, NodeId)> {
     let operator = Operator::start_cluster(Plan { build: Some(Build::Extended), ..build_plan(0) })?;
     let outdated = NodeId::new(Role::Server, 3);
     operator.0.use_simulation(|simulation| {
@@ -388,8 +378,35 @@ fn manager_recover_gives_no_shard_to_a_replaced_build() -> Result {
     })?;
     assert_eq!(operator.prepare_machines(Build::Corrected, 0..3)?, Ok(()));
     assert_eq!(operator.activate_patch(Build::Corrected)?, Ok(()));
+    operator.0.use_simulation(|simulation| simulation.run_for(milliseconds(20_000)))?;
+    Ok((operator, outdated))
+}
+
+#[test]
+fn manager_recover_after_a_shutdown_admits_no_minority_with_a_replaced_build() -> Result {
+    let (operator, outdated) = patch_without_one_server()?;
     operator.0.use_simulation(|simulation| {
-        simulation.run_for(milliseconds(20_000))?;
+        simulation.send_admin_request(AdminRequest::AllowTypeChange { suspension_ms: None });
+        simulation.run_for(milliseconds(2_000))?;
+        let (mut nodes, generation) =
+            (simulation.list_nodes(), simulation.get_placement().generation);
+        simulation.power_off(&nodes);
+        let managers = Vec::from_iter(nodes.extract_if(.., |it| it.role == Role::Manager));
+        simulation.replace_disks(&managers, None);
+        simulation.power_on(&nodes, milliseconds(100));
+        assert_eq!(simulation.recover_managers(&managers, None)?, Ok(()));
+        simulation
+            .run_until("the world resumes", |it| it.get_placement().generation > generation)?;
+        assert!(!simulation.get_placement().members.contains_key(&outdated));
+        wait_for_completion(simulation)
+    })?;
+    operator.expect_build(Build::Corrected)
+}
+
+#[test]
+fn manager_recover_gives_no_shard_to_a_replaced_build() -> Result {
+    let (operator, outdated) = patch_without_one_server()?;
+    operator.0.use_simulation(|simulation| {
         let mut nodes = simulation.list_nodes();
         simulation.power_off(&nodes);
         let managers = Vec::from_iter(nodes.extract_if(.., |it| it.role == Role::Manager));
