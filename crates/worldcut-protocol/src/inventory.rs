@@ -45,7 +45,7 @@ pub struct StoredHead {
     pub is_synced: bool,
     /// The store's files are copies, as from a backup, and no leader has confirmed since that it is current.
     pub is_copy: bool,
-    /// The store had no layer when its process started, and no leader has confirmed since that it is current.
+    /// The store has started without a layer, or without a record of an original, and no leader has confirmed since that it is current.
     pub has_started_empty: bool,
 }
 

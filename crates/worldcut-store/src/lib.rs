@@ -365,6 +365,12 @@ impl Store {
         self.view.is_copy = true;
     }
 
+    /// Declares that no leader has confirmed the store since an earlier process started empty. Call it
+    /// before the first input.
+    pub fn mark_as_started_empty(&mut self) {
+        self.view.has_started_empty = true;
+    }
+
     /// Returns whether the store follows a leader whose catalog is known to be current.
     pub fn is_confirmed(&self) -> bool {
         self.view.requirements.as_ref().is_some_and(|requirements| requirements.is_confirmed)

@@ -17,7 +17,8 @@ A second tester restored with `rsync` and `cp` into the existing directory, whic
 That tester also found that `manager recover` took copies as proof. They are none while another store is missing (`a_recovery_from_copied_directories_waits_for_the_other_store`).
 
 A third tester read that two empty stores of one group counted as originals, so a cold start from copies beside them did not wait. A store now reports that it has started without a layer, until it follows a confirmed leader,
-and counts as no original if any running store is a copy (`a_cold_start_from_copied_and_empty_stores_waits_for_the_late_one`). Only its process knows that, so it counts again if it repairs itself from the copies and restarts before the world resumes.
+and counts as no original if any running store is a copy (`a_cold_start_from_copied_and_empty_stores_waits_for_the_late_one`). Only its process knew that, and a fourth tester restarted the blocked cluster after those stores had repaired themselves from the copies, which lost five durable payments.
+A store without `file-id` now reports the same, since it writes that file only under a confirmed leader (`stores_that_were_never_confirmed_are_no_originals_beside_a_copy`).
 
 **Why no fix exists for images of volumes.** Take two runs. In the first, the cluster stops at the instant of the images, and the fourth machine dies. In the second, it plays on,
 and the three disks are put back. The three machines have the same bytes and receive the same messages in both. The first run must resume without an operator, so

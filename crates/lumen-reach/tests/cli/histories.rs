@@ -291,6 +291,29 @@ fn a_cold_start_from_copied_directories_waits_for_the_other_store_once() {
 }
 
 #[test]
+fn stores_that_were_never_confirmed_are_no_originals_beside_a_copy() {
+    let cluster = TestCluster::start("--no-restart --set cluster.machines=4");
+    let [payer, payee] = cluster.find_characters();
+    cluster.connect_player(&payer).pay_durably(&payee, 4);
+    cluster.run_command("down");
+    let get_path = |store| cluster.get_directory().join("data").join(store).join("file-id");
+    // These have the layers that an empty store gets by a repair, and restart.
+    for store in ["store-0", "store-1"] {
+        _ = std::fs::remove_file(get_path(store));
+    }
+    std::fs::write(get_path("store-2"), [0; 8]).unwrap();
+    start_nodes(&cluster, |node| node["name"] != "store-3");
+    wait_until(|| {
+        let status = cluster.run_json("status");
+        assert_ne!(status["state"], "running", "the world has resumed without store-3");
+        status["reason"].to_string().contains("the cold start waits for store-3")
+    });
+    cluster.run_command("node start store-3");
+    cluster.connect_player(&payer).pay_durably(&payee, 1);
+    assert_eq!(cluster.get_gold_gain(&payee), 5);
+}
+
+#[test]
 fn a_recovery_from_copied_directories_waits_for_the_other_store() {
     let (cluster, [_, payee]) = stop_with_outdated_copies();
     for manager in ["manager-0", "manager-1", "manager-2"] {

@@ -340,6 +340,28 @@ fn only_the_cold_rows_of_an_unpinned_object_count_as_evictable() {
 }
 
 #[test]
+fn objects_of_uneven_size_do_not_inflate_the_pinned_rows() {
+    // The first object is always in the sample, and the second never.
+    for (large_index, is_large_pinned) in [(0, true), (1, false)] {
+        let mut world = TestWorld::new(|_| {});
+        let (shard, key) = (&mut world.shards[0], RowKey::new(tag::FIRST_COMPONENT + 1, 0));
+        let mut expected = 0;
+        for index in 0..640 {
+            let object = ObjectId(100_000 + index);
+            let length = if index == large_index { 100_000 } else { 1_000 };
+            shard.table.write_row(object, key, Some(Value::from(&vec![0; length][..])));
+            match (index == large_index) == is_large_pinned {
+                true => _ = shard.table.write_row(object, RowKey::TICKING, Some(Value::EMPTY)),
+                false => expected += length as u64,
+            }
+        }
+        shard.build_resident_set(1, world.game.get_hot_tags(), Default::default());
+        let estimate = shard.estimate_evictable_bytes(Duration::ZERO);
+        assert!(estimate >= expected / 2, "{estimate} evictable bytes, expected {expected}");
+    }
+}
+
+#[test]
 fn each_journal_entry_is_visited_once_for_its_cold_change() {
     let (mut world, object) = create_world();
     let hot_tags = world.game.get_hot_tags();

@@ -175,15 +175,20 @@ impl Shard {
     /// Returns about the size of the resident cold rows of the objects that are not pinned.
     pub(crate) fn estimate_evictable_bytes(&self, unix_time: Duration) -> u64 {
         let Some(ResidentSet { entries, .. }) = &self.residency.resident_set else { return 0 };
-        let (mut sampled_bytes, mut unpinned_bytes) = (0, 0);
-        for index in (0..entries.len()).step_by(entries.len() / MAX_SAMPLE_COUNT + 1) {
+        let stride = entries.len() / MAX_SAMPLE_COUNT + 1;
+        let (mut pinned_count, mut pinned_bytes) = (0, 0);
+        for index in (0..entries.len()).step_by(stride) {
             let (&id, _) = entries.get_index(index).expect("the index is below the length");
-            let byte_count = self.table.get_object(id).map_or(0, Object::get_byte_count) as u128;
-            sampled_bytes += byte_count;
-            unpinned_bytes += if self.is_pinned(id, unix_time) { 0 } else { byte_count };
+            if self.is_pinned(id, unix_time) {
+                pinned_count += 1;
+                pinned_bytes += self.table.get_object(id).map_or(0, Object::get_byte_count);
+            }
         }
-        let cold_bytes = self.table.get_cold_byte_count() as u128;
-        (cold_bytes * unpinned_bytes).checked_div(sampled_bytes).unwrap_or(cold_bytes) as u64
+        // A large pinned object in the sample inflates the first estimate, and large unpinned ones the
+        // second. Too high a one would block a failover that fits.
+        let cold_bytes = self.table.get_cold_byte_count();
+        let by_count = (cold_bytes * pinned_count).checked_div(entries.len().div_ceil(stride));
+        (cold_bytes - (pinned_bytes * stride).min(by_count.unwrap_or(0))) as u64
     }
 
     /// Returns whether the object at `index` was resident at the start of the table's newest scan.

@@ -61,6 +61,11 @@ impl CopyDetector {
         compare_ids().unwrap_or_else(|error| error.kind() != ErrorKind::NotFound)
     }
 
+    /// Returns whether [`Self::record_original`] has ever run for this directory, or for its original.
+    pub(super) fn has_record(&self) -> bool {
+        open_file(&self.0, FILE_NAME, OFlags::RDONLY).is_ok()
+    }
+
     /// Makes the directory count as an original. The file gets a new id, so that an earlier copy is
     /// also detected if it is restored into this file. This blocks.
     pub(super) fn record_original(&self) -> Result<()> {

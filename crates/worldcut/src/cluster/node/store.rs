@@ -21,6 +21,8 @@ impl NodeProcess {
         if detector.is_copy() {
             tracing::warn!("the store's files are copies, so they may be outdated");
             store.mark_as_copy();
+        } else if !detector.has_record() {
+            store.mark_as_started_empty();
         }
         let (mut schedule, mut renewal) = (RenewalSchedule::default(), None);
         let (sender, receiver) = watch::channel(None);
