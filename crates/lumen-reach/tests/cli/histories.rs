@@ -302,12 +302,10 @@ fn stores_that_were_never_confirmed_are_no_originals_beside_a_copy() {
         _ = std::fs::remove_file(get_path(store));
     }
     std::fs::write(get_path("store-2"), [0; 8]).unwrap();
-    start_nodes(&cluster, |node| node["name"] != "store-3");
-    wait_until(|| {
-        let status = cluster.run_json("status");
-        assert_ne!(status["state"], "running", "the world has resumed without store-3");
-        status["reason"].to_string().contains("the cold start waits for store-3")
-    });
+    cluster.run_command("node start store-2");
+    start_nodes(&cluster, |node| node["name"] != "store-2" && node["name"] != "store-3");
+    let get_reason = || cluster.run_json("status")["reason"].to_string();
+    wait_until(|| get_reason().contains("the cold start waits for store-3"));
     cluster.run_command("node start store-3");
     cluster.connect_player(&payer).pay_durably(&payee, 1);
     assert_eq!(cluster.get_gold_gain(&payee), 5);

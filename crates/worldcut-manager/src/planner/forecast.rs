@@ -9,6 +9,7 @@ use worldcut_protocol::protocol::admin::ZoneLossForecast;
 use worldcut_protocol::replicas::Requirement;
 use worldcut_protocol::timeouts::MAX_REPLICA_LAG;
 
+use super::shards::ResidentRows;
 use super::stores::get_group_size;
 use super::usage::{DiskUsage, get_copy_class};
 use crate::groups::REPLICA_COUNT;
@@ -82,6 +83,10 @@ struct Zone {
     replica_bytes: u64,
     available_disk_bytes: u64,
     shard_memory_bytes: u64,
+    /// With `server.max_resident_bytes`, what the shards' evictable rows take besides.
+    evictable_bytes: u64,
+    /// The evictable rows that the servers would take before they reach that limit.
+    spare_resident_bytes: u64,
     available_memory_bytes: u64,
 }
 
@@ -133,8 +138,11 @@ pub(crate) fn forecast_zone_loss(
         ));
     }
     let total_bytes = sum_zones(|zone| zone.available_memory_bytes);
+    let spare_bytes = sum_zones(|zone| zone.spare_resident_bytes);
     let (missing_memory_bytes, zone) = find_worst(&|zone| {
-        zone.shard_memory_bytes.saturating_sub(total_bytes - zone.available_memory_bytes)
+        let loaded_bytes = zone.evictable_bytes.min(spare_bytes - zone.spare_resident_bytes);
+        (zone.shard_memory_bytes + loaded_bytes)
+            .saturating_sub(total_bytes - zone.available_memory_bytes)
     });
     if missing_memory_bytes > 0 {
         shortages.push(format!(
@@ -206,9 +214,15 @@ fn measure_zones(context: LeaderContext, voters: &[NodeId]) -> BTreeMap<u32, Zon
     }
     let mut server_machines = BTreeSet::new();
     for server in topology.list_nodes(Role::Server).filter(|server| health.is_up(*server)) {
-        let shards = health.servers[&server].load.iter().flat_map(|load| &load.shards);
-        zones.entry(get_rack(server)).or_default().shard_memory_bytes +=
-            shards.map(|load| health.shard_sizes.get_memory_bytes(load.shard)).sum::<u64>();
+        let (load, zone) =
+            (&health.servers[&server].load, zones.entry(get_rack(server)).or_default());
+        for shard in load.iter().flat_map(|load| &load.shards).map(|load| load.shard) {
+            let byte_count = health.shard_sizes.get_memory_bytes(shard);
+            zone.shard_memory_bytes += byte_count;
+            zone.evictable_bytes += health.shard_sizes.get_max_memory_bytes(shard) - byte_count;
+        }
+        let rows = load.as_ref().and_then(ResidentRows::from_load);
+        zone.spare_resident_bytes += rows.map_or(0, |it| it.get_spare_bytes().min(UNLIMITED_BYTES));
         server_machines
             .extend(topology.get_machine(server).filter(|_| catalog.is_assignable(server)));
     }

@@ -45,14 +45,14 @@ impl ShardSize {
 
 /// The rows of a server with `server.max_resident_bytes`.
 #[derive(Clone, Copy)]
-struct ResidentRows {
+pub(super) struct ResidentRows {
     max_bytes: u64,
     live_bytes: u64,
     pinned_bytes: u64,
 }
 
 impl ResidentRows {
-    fn from_load(load: &ServerLoad) -> Option<Self> {
+    pub(super) fn from_load(load: &ServerLoad) -> Option<Self> {
         let max_bytes = Some(load.residency.max_resident_bytes).filter(|it| *it != 0)?;
         let live_bytes: u64 = load.shards.iter().map(|it| it.live_bytes).sum();
         let evictable_bytes = load.shards.iter().map(|it| it.evictable_bytes).sum();
@@ -61,6 +61,11 @@ impl ResidentRows {
             live_bytes,
             pinned_bytes: live_bytes.saturating_sub(evictable_bytes),
         })
+    }
+
+    /// Returns the memory that evictable rows can take before the server reaches its limit.
+    pub(super) fn get_spare_bytes(self) -> u64 {
+        add_row_overhead(self.max_bytes.saturating_sub(self.live_bytes))
     }
 
     /// Adds a shard, and returns the memory that this takes. The rows grow up to the limit, and beyond

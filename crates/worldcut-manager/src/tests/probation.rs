@@ -294,6 +294,40 @@ fn a_failover_among_evicting_servers_needs_memory_for_the_growth_of_their_rows()
     }
 }
 
+/// Returns a cluster without spare memory, whose servers each have four shards and room for `limit`.
+fn launch_with_resident_limit(limit: u64, evictable_bytes: u64) -> Cluster {
+    let mut cluster = launch_with_spare_memory([0; 4]);
+    for index in 0..4 {
+        cluster.edit_server_status(to_server(index), move |status| {
+            let Some(load) = &mut status.load else { return };
+            load.residency.max_resident_bytes = limit * SHARD_BYTES;
+            for shard in &mut load.shards {
+                (shard.live_bytes, shard.evictable_bytes) = (SHARD_BYTES, evictable_bytes);
+            }
+        });
+    }
+    cluster.run_for(2 * SECOND);
+    cluster
+}
+
+#[test]
+fn the_forecast_of_a_loss_counts_the_evictable_rows_that_the_survivors_would_load() {
+    for (limit, is_short) in [(4, false), (16, true)] {
+        let forecast = launch_with_resident_limit(limit, SHARD_BYTES).get_status().zone_loss;
+        assert_eq!(forecast.unwrap().missing_memory_bytes > 0, is_short, "limit {limit}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the shards have moved")]
+fn known_issue_a_new_leader_checks_the_memory_for_rows_that_cannot_be_evicted() {
+    let mut cluster = launch_with_resident_limit(4, 0);
+    cluster.kill_node(cluster.get_leader());
+    cluster.kill_node(to_server(3));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(list_shard_counts(&cluster), [4; 4], "the shards have moved");
+}
+
 #[test]
 fn a_drain_and_a_refill_wait_for_memory() {
     let (mut cluster, server) = (launch_with_spare_memory([0; 4]), to_server(3));

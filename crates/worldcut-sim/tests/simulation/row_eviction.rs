@@ -156,8 +156,8 @@ fn a_full_snapshot_takes_evicted_rows_from_the_stores_as_of_its_cut() -> Result 
     simulation.finish().map(drop)
 }
 
-#[test]
-fn only_objects_whose_rows_no_base_keeps_are_evicted_during_a_full_snapshot() -> Result {
+/// Returns a cluster in which a full snapshot waits with the rows of [`PAYEE`], and its request.
+fn hold_full_snapshot() -> Result<(Simulation, u64)> {
     let mut simulation = start_evicting_cluster(build_manual_plan())?;
     pay_player(&mut simulation, PAYEE)?;
     simulation.hold_messages(|_, _, message| {
@@ -166,6 +166,24 @@ fn only_objects_whose_rows_no_base_keeps_are_evicted_during_a_full_snapshot() ->
     });
     let request = request_retained_snapshot(&mut simulation, true);
     wait_for_held_message(&mut simulation)?;
+    Ok((simulation, request))
+}
+
+#[test]
+fn an_object_that_changes_during_a_full_snapshot_is_evicted() -> Result {
+    let (mut simulation, request) = hold_full_snapshot()?;
+    pay_player(&mut simulation, PAYEE)?;
+    take_snapshot(&mut simulation)?;
+    simulation.run_for(Duration::from_secs(2))?;
+    assert_eq!(measure_owner(&mut simulation)?.nonresident_count, IDLE_OBJECT_COUNT);
+    simulation.release_messages();
+    wait_for_snapshot(&mut simulation, request)?;
+    simulation.finish().map(drop)
+}
+
+#[test]
+fn only_objects_whose_rows_no_base_keeps_are_evicted_during_a_full_snapshot() -> Result {
+    let (mut simulation, request) = hold_full_snapshot()?;
     // This player of the same shard is loaded after the cut.
     pay_player(&mut simulation, PAYEE + 3)?;
     take_snapshot(&mut simulation)?;

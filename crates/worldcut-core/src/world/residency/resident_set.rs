@@ -47,7 +47,7 @@ struct Entry {
     protection_end: Cell<Tick>,
     is_used: Cell<bool>,
     credit_count: u8,
-    /// The table's newest scan when the object got this entry. The later ones have its cold rows.
+    /// The table's newest scan when the object's cold rows last loaded or changed. The later ones have them.
     scan_id: u32,
 }
 
@@ -117,9 +117,8 @@ impl Shard {
         };
         for (object, key) in journal.take_new_keys() {
             if !set.hot_tags.is_hot(object, key.tag) {
-                let entry =
-                    set.entries.entry(object).or_insert(Entry { scan_id, ..Entry::default() });
-                entry.min_epoch = entry.min_epoch.max(epoch);
+                let entry = set.entries.entry(object).or_default();
+                (entry.min_epoch, entry.scan_id) = (entry.min_epoch.max(epoch), scan_id);
             }
         }
     }
@@ -191,7 +190,7 @@ impl Shard {
         (cold_bytes - (pinned_bytes * stride).min(by_count.unwrap_or(0))) as u64
     }
 
-    /// Returns whether the object at `index` was resident at the start of the table's newest scan.
+    /// Returns whether the object at `index` has been resident and unchanged since the start of the table's newest scan.
     pub(crate) fn predates_scan(&self, index: usize) -> bool {
         let entry = self.residency.resident_set.as_ref().and_then(|it| it.entries.get_index(index));
         entry.is_some_and(|(_, entry)| entry.scan_id < self.table.get_scan_id())
