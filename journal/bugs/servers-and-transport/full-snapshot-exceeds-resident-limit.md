@@ -17,4 +17,7 @@ the encoder. Such an eviction freed nothing, but it lowered the count, so misses
 
 **Test.** `only_objects_whose_rows_no_base_keeps_are_evicted_during_a_full_snapshot`.
 
+My first version also kept objects that had changed since the cut. A second tester grew 600 of them, and got 633 MiB of rows with a limit of 64. A change now makes an object evictable again
+(`an_object_that_changes_during_a_full_snapshot_is_evicted`), and the base then keeps its other rows.
+
 **Cost.** More misses until the first bases have ended, since newly loaded objects have little room. The before-images of rows that change during a scan still come on top of the limit.
