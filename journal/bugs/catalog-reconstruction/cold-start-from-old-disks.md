@@ -19,6 +19,7 @@ That tester also found that `manager recover` took copies as proof. They are non
 A third tester read that two empty stores of one group counted as originals, so a cold start from copies beside them did not wait. A store now reports that it has started without a layer, until it follows a confirmed leader,
 and counts as no original if any running store is a copy (`a_cold_start_from_copied_and_empty_stores_waits_for_the_late_one`). Only its process knew that, and a fourth tester restarted the blocked cluster after those stores had repaired themselves from the copies, which lost five durable payments.
 A store without `file-id` now reports the same, since it writes that file only under a confirmed leader (`stores_that_were_never_confirmed_are_no_originals_beside_a_copy`).
+That needs a running copy. In that test's first version the two stores started earlier, and the world resumed. Waiting without a copy would block every upgrade with a dead machine, whose stores have no `file-id` either.
 
 **Why no fix exists for images of volumes.** Take two runs. In the first, the cluster stops at the instant of the images, and the fourth machine dies. In the second, it plays on,
 and the three disks are put back. The three machines have the same bytes and receive the same messages in both. The first run must resume without an operator, so

@@ -322,7 +322,7 @@ fn the_forecast_of_a_loss_counts_the_evictable_rows_that_the_survivors_would_loa
 #[should_panic(expected = "the shards have moved")]
 fn known_issue_a_new_leader_checks_the_memory_for_rows_that_cannot_be_evicted() {
     let mut cluster = launch_with_resident_limit(4, 0);
-    cluster.settings.server.max_resident_bytes = 4 * SHARD_BYTES;
+    cluster.settings.server.max_resident_bytes = 4 * SHARD_BYTES as usize;
     cluster.kill_all();
     cluster.start_all();
     cluster.kill_node(to_server(3));
