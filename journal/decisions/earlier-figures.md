@@ -167,3 +167,48 @@ The same worlds, hosts and load, afterwards. The steps overlap in their effects,
 | `patch activate` | Began after **32 s**, and paused for **1.1 s**; then **1.2 s**, and **11 ticks/s** | 59 s; 0.6 s; 7.5 s; 10 ticks/s | 10 s; 1 s; twice the median window; 19.8 |
 
 Fifteen `patch prepare` commands were still waiting when their zone was cut off, and failed then.
+
+## The customer's world at 1cc75bad
+
+All 330 s of `customer.toml`: 250 servers, 30 million objects of 17 kB, 40,000 players with 10 view updates/s each, 80,000 actions/s,
+2 million cross-server messages/s, and 20 ms of sliced game logic a tick. A machine is lost at 70 s, and a full snapshot starts at 140 s. Eighty load hosts ran the players.
+Each commit ran once on the same hosts, on a fresh world, and `051e3d73` first. In both runs all 27.7 million actions became durable.
+**`1cc75bad` was slower, but its hosts lost more time to the hypervisor. So the runs show no gain at this size, and do not rule out a regression.**
+
+| | `1cc75bad` | `051e3d73` | Target |
+|---|---|---|---|
+| Share of the hosts' time with 0.8 cores of steal time or more; with 1.6 | 20%; 7.5% | 14%; 4.1% | |
+| Main number, ms | **1,485** | **1,362** | 250 |
+| p99 to `durable` in the median window, ms | **850** | **571** | 250 |
+| The same before the full snapshot, and during it | **555, 1,005** | **421, 721** | 250 |
+| Median to `durable`, and to the result, ms | 378, 48 | 259, 36 | |
+| Resume after the loss, s | **3.1 or more** | **2.6** | 2.5 |
+| The full snapshot, to the end of the workers, s | 295 | 263 | 300 |
+| Tick gaps above 100 ms; the longest, ms | **1,043; 374** | **1,148; 428** | 0 |
+| Slowest server, ticks/s | **19.63** | 19.85 | 19.8 |
+| Machines put on probation; shards moved | 70; 854 | 27; 362 | |
+
+- A round waits for the slowest host: [the journal](where-the-time-goes.md) has its steps. On quieter hosts, `051e3d73` had a main number of 711 ms.
+- Both reports name the load generator as a limit in two windows.
+- With `1cc75bad` the lost machine had just left a probation, and owned few shards. Most workers then [counted from too late](../bugs/commands/bench-understates-resume.md), so the resume may have taken up to 4.8 s.
+
+## Operations on the customer's world at 1cc75bad
+
+The world of `1cc75bad`, with the same hosts and load, afterwards. One run of 340 s had the first five steps, at 12, 35, 115, 250 and 300 s, so their effects overlap. A second, of 130 s, had the activation at 15 s.
+All 39.5 million actions became durable. Times to `durable` are the highest p99 of a window.
+
+| Step | Result | Target |
+|---|---|---|
+| The leader is killed | No rollback; 0.55 s | |
+| SIGTERM to six machines | Exit status 0 after 23 to 25 s, for three with a warning at the timeout; 0.68 s | 0; 1.3 s |
+| `patch prepare` on every machine at once | 94 commands took 51 to 285 s, and **31 failed**; **2.6 s** | No failure; 1.3 s |
+| A zone is cut off for 50 s, while most standbys still load | Rollback after 2.8 s; play after 5.4 s; then **1.1 to 1.8 s** | 3 s; 6 s; 1 s |
+| The zone returns | Three zones in every group after 92 s. After three minutes, **up to 12 shards a server, for a mean of 9.1** | 1.25 times the mean |
+| `patch activate` | Began after 2.3 s, and paused play for 0.9 s; then 0.90 s, and **17.0 ticks/s** | 10 s; 1 s; 1.7 s; 19.8 |
+
+- The targets of 1.3 and 1.7 s are 1.5 times and twice the median window above. **The hosts were quieter by then:** 8 to 10% of their time had 0.8 cores of steal time, and the median window
+  before `patch prepare` without a step had 0.32 s. Against that, SIGTERM and the activation miss too.
+- The 31 commands were still waiting when their zone was cut off, and succeeded when repeated. The leader resigned once, 38 s after the zone's return.
+- The mean of 9.1 leaves out the servers on probation. Only the first 40 s of those three minutes had players.
+- The activation paused saving for 1.5 s, its own window had 1.7 s, and the command returned after 135 s. That run had **472 tick gaps** above 100 ms.
+- With every node up, two polls of `status` warned of a missing replica in 12 groups, both during a recount. Whether a store was behind is unknown.

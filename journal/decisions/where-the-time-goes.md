@@ -94,7 +94,7 @@ Two questions need the full size, since they depend on 2 GB of cold rows for eac
 2. Do the operations meet their targets with `1cc75bad`? They are a killed leader, SIGTERM to six machines, `patch prepare` on every machine, a zone's loss and return, and `patch activate`.
    The open figures are the activation's delay, the longest `prepare`, the shards of each server three minutes after the zone's return, false warnings, and `durable` and the tick rate after the activation.
 
-Each build ran once, with the whole job and without the log lines of rounds. [The manual](../../docs/performance-cluster.md#the-customers-world) has the tables. No run broke a rule on history or durability.
+Each build ran once, with the whole job and without the log lines of rounds. [The earlier figures](earlier-figures.md#the-customers-world-at-1cc75bad) have the tables. No run broke a rule on history or durability.
 
 **The hosts explain much of the first gap, but a regression remains possible.** `051e3d73` had 1,362 ms here, where 14% of the hosts' time had 0.8 cores of steal time or more. It had 711 ms with 3%.
 `1cc75bad` had 1,485 ms, and its medians were half as long again: 850 ms against 571 for a window's p99, and 378 against 259 for an action. Its share was 20%, thirteen minutes later.
@@ -128,3 +128,41 @@ Two questions need the full size once more:
 
 1. Is the release slower than `051e3d73` on the same hosts? The last comparison left that open. Each runs the main job on a fresh world, `051e3d73` first.
 2. Do the operations meet their targets after the fixes of `patch prepare` and of the balancer? They run on the release's world, with the same steps and targets as before.
+
+`d641bf83` stood for the release; later fixes have not run at this size. Each build ran once, twelve minutes apart. [The manual](../../docs/performance-cluster.md#the-customers-world) has the tables. No run broke a rule on history or durability, and all were invalid for tick gaps.
+
+**These runs show no regression in the time to `durable`.** The steal time was similar, and steady. The main number was 648 ms against 1,308, but the latter is one window: the second-worst had 526 against 620.
+Before the full snapshot the median windows were equal, and during it `d641bf83` had 292 ms against 383. Its median result came 7 ms later, which is not traced.
+One run each cannot separate such differences from chance, nor say how the builds compare on hosts as busy as those of the last comparison.
+
+The builds had no log lines of rounds, so the steps are those of `trace` in `status`. That has means for the median server, and none for the last one, for which a round waits.
+
+| The minute before 63 s; before 323 s, in the full snapshot | `d641bf83` | `051e3d73` |
+|---|---|---|
+| `cut`, ms | 14; 13 | 13; 16 |
+| `seal` | 25; 33 | 36; 52 |
+| `write` | 13; 22 | 7; 13 |
+| `commit` | 7; 5 | 4; 5 |
+
+| Mean cores of a host's 4, in the 330 s | `d641bf83` | `051e3d73` |
+|---|---|---|
+| Tick threads | 1.02 | 1.03 |
+| Router; gateway; store | 0.14; 0.08; 0.18 | 0.17; 0.08; 0.17 |
+| Outside the nodes' threads, with the tunnel; TCP segments a second | 0.89; 66,000 | 1.00; 76,000 |
+| Waiting for the disk | 0.02 | 0.02 |
+| Steal time | 0.21 | 0.18 |
+| Idle | 1.41 | 1.29 |
+
+`d641bf83` had 145,000 misses of cold rows, for 37,000. The resumes are not quite comparable, since the benchmark of `051e3d73` [can understate them](../bugs/commands/bench-understates-resume.md).
+Logs were copied from the hosts for 10 s just after the machine's loss in the run of `d641bf83`.
+
+**The operations meet the targets that the fixes aimed at, except for `durable`.** No `patch prepare` failed, the leader stayed, and the fullest server had 1.21 times the mean from 177 s after the zone's return. The misses:
+
+| Miss | Measurement |
+|---|---|
+| 2.8 and 3.5 s to `durable` during `patch prepare`, for 2.6 before | The windows were 5 to 25 s after the commands, and all but two standbys were up after 7 s. The hosts' idle cores fell from 1.4 to 0.7, and TCP retransmissions rose fivefold. Four machines went on probation, and one delayed a seal by 0.9 s. The leader's thread took up to 0.6 cores. Not traced further. |
+| 1.2 to 1.6 s after the zone's loss | 146 servers had all 2,000 shards, and the run had 1.6 million misses. |
+| 17.1 ticks/s and 0.77 s after the activation | 4.5 million misses. A host's idle cores fell from 1.4 to 0.4, and were back after 100 s. |
+| 0.49 s during SIGTERM | Windows without a step had up to 0.50 s too. |
+
+The report has 2.9 s as the resume after the leader's kill, although that window's p99 to `durable` was 0.55 s. That is not traced. The supervisors' exit statuses were not recorded.

@@ -27,6 +27,8 @@ but that overloaded the host, so it shows little, and the new build did not run 
 **Still open.** Only 69 of 250 standbys were ready after 125 s. Most started 26 to 56 s late, for the first cause. Each then reads every cold row of its 2 GB, which a contended store serves at 32 MiB/s,
 shared with the cold rows of evacuated shards. For a machine's two standbys that is one to two minutes. This follows from the code, and the rate is unchanged, since it protects `durable`.
 
+On 125 hosts [afterwards](../../decisions/where-the-time-goes.md#the-release-on-the-same-hosts), no command failed, and 114 had ended after 135 s. **`durable` still took 3.5 s**, after the standbys had been added, so the placements were not its only cause.
+
 **Also fixed.** In stage `retiring`, `patch status` listed the old servers as `other_build` or `down`; they are now `retiring` or `retired`. The leader logs why it transfers its role. "1 replicas" is in the singular.
 
 **Tests.** `the_preparations_of_many_machines_share_few_placements` and the two others in `tests/preparations.rs`, `no_patch_command_asks_for_a_whole_status`, `a_preparation_outlasts_50_s_without_a_leader_while_its_standbys_load`,

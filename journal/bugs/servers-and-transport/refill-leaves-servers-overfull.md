@@ -38,7 +38,7 @@ With 20 s for each such stream and 8 s for each preloaded shard, it has about th
 | Rejected: those with the first fix | 1.52 | 1.40 | 1.30 | 1.12, from 120 s on |
 
 A larger batch holds the next one for longer. Choosing only resident shards for the second fix changed nothing. With an evacuation every 4 s, about eight servers always had under five shards, which is what released probations leave.
-Neither fix has run on real hosts. The tests are `a_resident_shard_leaves_another_host_whose_server_loads_cold_rows` and `an_overfull_server_gives_no_shard_to_one_that_loads_cold_rows`.
+With both, [125 real hosts](../../decisions/where-the-time-goes.md#the-release-on-the-same-hosts) had 1.21 after 180 s. The tests are `a_resident_shard_leaves_another_host_whose_server_loads_cold_rows` and `an_overfull_server_gives_no_shard_to_one_that_loads_cold_rows`.
 
 **Still open.** A server gets one large shard for each stream of cold rows, so eight need over eight such streams. Servers that have just ended a probation have few shards for that long.
 
