@@ -408,20 +408,29 @@ fn the_marker_of_a_file_that_was_never_durable_is_no_loss_and_is_removed() {
     cluster.start_store(0);
     assert_eq!(cluster.get_status(0).read_error, None);
     cluster.run_for(SECOND);
+    assert!(cluster.list_file_names(0).contains(&name));
     // The second start finds a file with a higher number.
     cluster.start_store(0);
+    assert_eq!(cluster.get_status(0).read_error, None);
     cluster.run_for(SECOND);
+    assert_eq!(cluster.get_status(0).read_error, None);
     assert!(!cluster.list_file_names(0).contains(&name));
 }
 
 #[test]
 fn the_name_of_a_missing_file_with_an_empty_marker_is_not_reused_after_two_starts() {
     let mut cluster = build_cluster(1, 5);
-    cluster.disks[0].append("0000000900.log.synced", &[]).unwrap();
+    let name = "0000000900.log.synced".to_owned();
+    cluster.disks[0].append(&name, &[]).unwrap();
     // The first start can create no file with a higher number.
     cluster.disks[0].set_quota(Some(cluster.disks[0].get_used_bytes()));
     cluster.start_store(0);
     cluster.run_for(SECOND);
+    let mut names = cluster.list_file_names(0);
+    assert!(names.contains(&name), "the marker is not in {names:?}");
+    names.retain(|other| *other != name);
+    let parse_number = |name: &String| name.split('.').next()?.parse::<u64>().ok();
+    assert!(names.iter().filter_map(parse_number).all(|number| number < 900), "{names:?}");
     let scan = StartupScan::read(cluster.disks[0].clone()).unwrap();
     assert!(scan.files.get_last_number() >= 900);
 }
