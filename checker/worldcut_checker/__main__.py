@@ -70,6 +70,11 @@ def parse_arguments() -> argparse.Namespace:
     faults.add_argument("--tls", action="store_true", help="serve only wss:// and https://")
     upgrade = commands.add_parser("upgrade", help="continue a cluster of an earlier release")
     upgrade.add_argument("--earlier-binary", type=Path, required=True)
+    upgrade.add_argument(
+        "--changed-game-types",
+        action="store_true",
+        help="the earlier game has other stored types, so a killed cluster may refuse the binary",
+    )
     acceptance = commands.add_parser("acceptance", help="test commands, sessions and bad input")
     attach = commands.add_parser("attach", help="load a running cluster that has no other players")
     attach.add_argument("--dir", type=Path, required=True, help="a copy of its cluster directory")
@@ -105,7 +110,8 @@ async def record_history(arguments: argparse.Namespace, directory: Path) -> None
             faults = [(name, table[name]) for name in names[arguments.part]]
             await run_faults(cluster, arguments.seed, faults, COMPONENT_OPTIONS + options)
         elif arguments.command == "upgrade":
-            await run_upgrade(cluster, arguments.seed, arguments.earlier_binary.resolve())
+            earlier_binary = arguments.earlier_binary.resolve()
+            await run_upgrade(cluster, arguments.seed, earlier_binary, arguments.changed_game_types)
         elif arguments.command == "attach":
             await run_attached(cluster, arguments.seed, arguments.duration_s)
         else:

@@ -46,8 +46,13 @@ LATER_FAULTS = [
 ]
 
 
-async def run_upgrade(cluster: Cluster, seed: int, earlier_binary: Path) -> None:
-    """Seeds 1 and 2 modulo 4 stop the earlier release with `down`, and the others kill it."""
+async def run_upgrade(
+    cluster: Cluster, seed: int, earlier_binary: Path, has_changed_game_types: bool
+) -> None:
+    """Seeds 1 and 2 modulo 4 stop the earlier release with `down`, and the others kill it.
+
+    Only with `has_changed_game_types` may a killed cluster refuse the binary until a `down`.
+    """
     binary, cluster.binary = cluster.binary, earlier_binary
     location = cluster.history.directory / "disks" / "backup"
     location.mkdir(parents=True)
@@ -71,7 +76,8 @@ async def run_upgrade(cluster: Cluster, seed: int, earlier_binary: Path) -> None
             await nemesis.start_cluster()
         except CommandError as error:
             # A change of types needs a shutdown, which a blocked cluster also accepts.
-            if is_clean or "has other stored types or handlers" not in str(error):
+            is_expected = has_changed_game_types and not is_clean
+            if not is_expected or "has other stored types or handlers" not in str(error):
                 raise
             await cluster.try_command("down")
             await nemesis.start_cluster()

@@ -6,8 +6,9 @@
 
 **Cause.** The reference game has gained the types of `trade_status`. A world that stopped without `down` [blocks](../../../docs/patches.md) with such a binary, and the checker did not expect that.
 
-**Fix.** After exactly that error it runs `down` and `up`, as the message says. Every later check stays. The committed archives still show that the engine's own types cause no such error.
+**Fix.** With `--changed-game-types`, it runs `down` and `up` after exactly that error, as the message says. Every later check stays.
+The first fix needed no option, and a reviewer noted that it would also have hidden an engine type that changes the hash. Without the option, the error is a violation. The committed archives still show that the engine's own types cause no such error.
 
-**Test.** That run, which is outside CI.
+**Test.** That run with `--changed-game-types`, which is outside CI.
 
 **Cost.** None in the product.
