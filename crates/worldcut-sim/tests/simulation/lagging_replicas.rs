@@ -2,11 +2,16 @@
 //!
 //! With three clients, players 3 to 8 are offline. Player `k` starts in shard `k % 3`.
 
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
+use worldcut_protocol::archive::{ObjectSet, Selection};
 use worldcut_protocol::ids::{NodeId, ShardId};
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::ClusterState;
+use worldcut_protocol::protocol::storage::FetchReplyBody;
 use worldcut_sim::game::Operation;
 use worldcut_sim::{Fault, FaultKind, Plan, Simulation, StopMode};
 
@@ -121,6 +126,31 @@ fn reload_and_evict(mut simulation: Simulation) -> Result<Simulation> {
     Ok(simulation)
 }
 
+/// Returns a flag that is set once a server has refused rows of shard 1 from the first store: it requests the same
+/// objects of the same snapshot again. Only a miss counts with `is_miss`, and otherwise only a base.
+fn watch_for_refusal(simulation: &mut Simulation, is_miss: bool) -> Rc<Cell<bool>> {
+    let has_refusal = Rc::new(Cell::new(false));
+    let (flag, mut queries, mut answered) = (has_refusal.clone(), BTreeMap::new(), Vec::new());
+    simulation.hold_messages(move |from, to, message| {
+        if let Message::Fetch(request) = message
+            && let Selection::Rows(query) = &request.selection
+            && request.shard == ShardId(1)
+            && matches!(query.objects, ObjectSet::Listed(_)) == is_miss
+        {
+            let query = (from, request.to, query.objects.clone());
+            let is_new_fetch = queries.insert(request.fetch_id, query.clone()).is_none();
+            flag.set(flag.get() || is_new_fetch && answered.contains(&query));
+        } else if let Message::Fetched(reply) = message
+            && from == STORES[0]
+            && matches!(reply.body, FetchReplyBody::Chunk { .. })
+        {
+            answered.extend(queries.get(&reply.fetch_id).filter(|it| it.0 == to).cloned());
+        }
+        false
+    });
+    has_refusal
+}
+
 #[test]
 fn a_lagging_store_supplies_evicted_rows_after_those_of_an_older_disk_were_refused() -> Result {
     for has_miss in [false, true] {
@@ -130,6 +160,7 @@ fn a_lagging_store_supplies_evicted_rows_after_those_of_an_older_disk_were_refus
         save_and_evict(&mut simulation)?;
         simulation.power_off(&[STORES[2]]);
         let mut simulation = reload_and_evict(simulation)?;
+        let has_refusal = watch_for_refusal(&mut simulation, has_miss);
         simulation.inject_fault(Fault::RevertDisk(STORES[0]), milliseconds(500));
         simulation.inject_fault(Fault::WipeDisk(STORES[1]), milliseconds(500));
         let payment = has_miss.then(|| submit_payment(&mut simulation, 0, PAYEE));
@@ -138,6 +169,7 @@ fn a_lagging_store_supplies_evicted_rows_after_those_of_an_older_disk_were_refus
         simulation.power_on(&[STORES[2]], milliseconds(500));
         payment.map_or(Ok(()), |payment| wait_for_result(&mut simulation, payment))?;
         check_rewrite(simulation, 20, 2)?;
+        assert!(has_refusal.get(), "no rows were refused with has_miss = {has_miss}");
     }
     Ok(())
 }
