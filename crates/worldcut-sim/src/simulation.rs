@@ -324,6 +324,11 @@ impl Simulation {
         self.checker.history.outcomes.get(&action)
     }
 
+    /// Returns the last `restored` that `player` has received in a `sync`.
+    pub fn get_restored_snapshot(&self, player: usize) -> Option<Epoch> {
+        self.checker.history.restored_snapshots.get(&player).copied()
+    }
+
     pub fn get_statistics(&self) -> Statistics {
         let sum_snapshots = |count: fn(&Snapshot) -> u64| self.list_snapshots(0).map(count).sum();
         let outcomes = self.checker.history.outcomes.values();

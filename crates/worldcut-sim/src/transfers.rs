@@ -119,16 +119,21 @@ impl Simulation {
     /// Checks that the entries between each snapshot and its parent add up to their difference, also
     /// in abandoned histories, that both sides of each transfer agree, and that the indexes find the
     /// same entries. Epochs in a gap are skipped, so the caller decides whether the result may have one.
+    /// A gap in disputed epochs counts only if a fault explains it, since a shard without records has one too.
     pub fn check_transfer_log(&mut self) -> Result<TransferLog, Violation> {
         let newest = self.get_newest_snapshot().epoch;
         let log = self.read_transfers(None, None)?;
         let entries = log.list_entries();
         let has_distinct_ids = entries.is_sorted_by(|a, b| (a.id, a.history) < (b.id, b.history));
         ensure!(has_distinct_ids, TransferLog, "two different entries have one id");
+        let disputed = self.build_checked_disputed_coverage()?;
+        let losses = &self.checker.transfer_losses;
+        let missing =
+            log.missing.subtract(&losses.list_unexcused_gaps(disputed, &log.expired_epochs));
         for snapshot in self.list_snapshots(0).take_while(|snapshot| snapshot.epoch <= newest) {
-            self.check_difference(snapshot, &entries, &log.missing)?;
+            self.check_difference(snapshot, &entries, &missing)?;
         }
-        check_pairs(&entries, &log.missing)?;
+        check_pairs(&entries, &missing)?;
 
         let keys = Vec::from_iter(entries.iter().flat_map(|entry| entry.record.list_keys()));
         let last_item = keys.iter().rfind(|key| matches!(key, Key::Item(_)));
@@ -152,13 +157,11 @@ impl Simulation {
         let deadline = self.get_time() + REOPEN_TIMEOUT;
         loop {
             let log = self.check_transfer_log()?;
-            // A backup omits the log.
-            let origin = self.cluster.origin.as_ref().map(|(origin, _)| origin.restore.first_epoch);
-            let gaps = log.missing.clip(origin.unwrap_or(0)..=Epoch::MAX);
+            let gaps = self.clip_to_origin(&log.missing);
+            let gaps = gaps.subtract(&self.build_checked_disputed_coverage()?);
             if gaps.is_empty() {
                 return self.check_transfer_repairs();
             }
-            let gaps = gaps.subtract(&self.get_placement().build_disputed_coverage());
             let gaps = self.checker.transfer_losses.list_unexcused_gaps(gaps, &log.expired_epochs);
             if gaps.is_empty() {
                 return Ok(());
@@ -168,7 +171,20 @@ impl Simulation {
         }
     }
 
-    /// Checks that each store replaces its unreadable files. The log must have no gap.
+    /// Removes the epochs before the restore of a backup, which omits the log.
+    fn clip_to_origin(&self, coverage: &Coverage) -> Coverage {
+        let origin = self.cluster.origin.as_ref().map(|(origin, _)| origin.restore.first_epoch);
+        coverage.clip(origin.unwrap_or(0)..=Epoch::MAX)
+    }
+
+    /// Returns the placement's disputed epochs, or fails if the checker has not seen such a dispute.
+    fn build_checked_disputed_coverage(&self) -> Result<Coverage, Violation> {
+        let placement = self.get_placement();
+        self.checker.disputes.check_placement(placement, &self.checker.catalog)?;
+        Ok(self.clip_to_origin(&placement.build_disputed_coverage()))
+    }
+
+    /// Checks that each store replaces its unreadable files. Only disputed epochs may be missing.
     fn check_transfer_repairs(&mut self) -> Result<(), Violation> {
         let deadline = self.get_time() + REPAIR_TIMEOUT;
         for store in Vec::from_iter(self.get_placement().topology.list_nodes(Role::Store)) {

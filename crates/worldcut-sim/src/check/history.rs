@@ -63,6 +63,8 @@ pub(crate) struct History {
     pub(super) has_sanctions: bool,
     /// The action whose result first showed each id.
     issued_ids: BTreeMap<game::NewId, ActionIndex>,
+    /// The last `restored` that each player has received in a `sync`.
+    pub restored_snapshots: BTreeMap<usize, Epoch>,
     /// The outcome of each action that has one.
     pub outcomes: BTreeMap<ActionIndex, Outcome>,
     /// Objects that results named, which may never have become durable.
@@ -85,6 +87,7 @@ impl History {
             generation_after_fork: None,
             has_sanctions: false,
             issued_ids: BTreeMap::new(),
+            restored_snapshots: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             chests: Vec::new(),
         }
@@ -222,6 +225,7 @@ impl History {
         match event {
             Event::Synced { generation, restored } => {
                 self.generations[player] = generation;
+                self.restored_snapshots.extend(restored.map(|snapshot| (player, snapshot)));
                 let world = catalog.find_head(generation).ok_or_else(|| {
                     Check::ClientProtocol.fail(format!("generation {generation} has no snapshot"))
                 })?;

@@ -5,6 +5,7 @@ mod adopted_base;
 mod catalog;
 mod causes;
 mod disk_index;
+mod disputes;
 mod features;
 mod history;
 mod last_copies;
@@ -117,6 +118,7 @@ pub(crate) struct Checker {
     plan: Arc<Plan>,
     pub catalog: catalog::Catalog,
     pub causes: causes::Causes,
+    pub disputes: disputes::Disputes,
     pub history: history::History,
     patches: patches::Patches,
     pub replicas: replicas::Replicas,
@@ -147,6 +149,7 @@ impl Checker {
         Self {
             catalog: Default::default(),
             causes: causes::Causes::new(&plan),
+            disputes: Default::default(),
             history: history::History::new(plan.player_count),
             patches: Default::default(),
             replicas: Default::default(),
@@ -348,6 +351,7 @@ impl Checker {
         let cut_blocker = self.find_cut_blocker();
         if self.catalog.add_placement(placement)? {
             self.causes.record_generation(placement)?;
+            self.disputes.record_generation(placement);
             self.history.record_generation(placement);
             if let Some(cause) = cut_blocker {
                 self.causes.record_blocked_cut(placement.generation, cause);

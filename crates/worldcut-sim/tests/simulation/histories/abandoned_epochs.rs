@@ -5,6 +5,7 @@ use worldcut_protocol::ids::{Role, ShardId};
 use worldcut_protocol::lineage::SnapshotRef;
 use worldcut_protocol::protocol::Message;
 use worldcut_protocol::protocol::admin::RecoveryChoice;
+use worldcut_protocol::transfers::EpochRange;
 use worldcut_sim::{DiskImages, Simulation};
 
 use super::{pay_across_cut, pay_durably, prove_fork, restart_cluster, start_late_store};
@@ -129,15 +130,21 @@ fn a_client_keeps_its_history_after_the_sync_of_a_forks_choice() -> Result {
     pay_durably(&mut simulation, 0)?;
     let images = simulation.copy_disks();
     pay_durably(&mut simulation, 1)?;
+    let chosen_epoch = simulation.get_newest_snapshot().epoch;
     let [first, _] = prove_fork(&mut simulation, &images)?;
+    assert_eq!(simulation.get_restored_snapshot(0), None);
     assert_eq!(simulation.finish_recovery(RecoveryChoice::from_history(first))?, Ok(()));
     for gateway in [GATEWAYS[1], GATEWAYS[2]] {
         simulation.connect_player(0, gateway)?;
+        assert_eq!(simulation.get_restored_snapshot(0), Some(chosen_epoch));
         pay_durably(&mut simulation, 0)?;
     }
     restart_cluster(&mut simulation)?;
     simulation.finish().map(drop)
 }
+
+/// The shards of the payer and the payee in [`fork_at_abandoned_epoch`].
+const PAYMENT_SHARDS: [ShardId; 2] = [ShardId(0), ShardId(2)];
 
 /// One branch abandons the epoch of a payment, and the other completes it. Returns that epoch, once the
 /// world continues the branch at `choice_index`, and whether the world has the payment.
@@ -166,7 +173,9 @@ fn the_records_of_a_disputed_epoch_are_revoked_unless_the_chosen_branch_has_comp
     for (choice_index, is_completed) in [false, true].into_iter().enumerate() {
         let (mut simulation, disputed, has_payment) = fork_at_abandoned_epoch(choice_index)?;
         assert_eq!(has_payment, is_completed);
-        let placement = simulation.get_placement();
+        let (placement, SnapshotRef { history, epoch }) = (simulation.get_placement(), disputed);
+        let expected = EpochRange { history, first_epoch: epoch, last_epoch: epoch };
+        assert_eq!(placement.disputed_epochs, [expected]);
         let newest = placement.lineage.locate(simulation.get_newest_snapshot().epoch);
         assert_eq!(placement.is_ancestor(disputed, newest), is_completed);
         assert!(
@@ -176,11 +185,24 @@ fn the_records_of_a_disputed_epoch_are_revoked_unless_the_chosen_branch_has_comp
         for _ in STORES {
             let log = simulation.read_transfers(None, None)?;
             let entries = log.list_entries();
-            assert_eq!(entries.iter().filter(|it| it.id.epoch == disputed.epoch).count(), 2);
+            let disputed_entries = entries.iter().filter(|it| it.id.epoch == epoch);
+            let shards = Vec::from_iter(disputed_entries.map(|it| it.id.shard));
+            assert_eq!(shards, PAYMENT_SHARDS);
+            let gap = log.missing.list_spans().find(|it| PAYMENT_SHARDS.contains(&it.shard));
+            assert_eq!(gap, None);
         }
+        simulation.check_transfer_log()?;
         simulation.finish()?;
     }
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "a shard without records has a gap")]
+fn known_issue_a_shard_without_records_in_a_disputed_epoch_has_no_gap() {
+    let (mut simulation, SnapshotRef { history, epoch }, _) = fork_at_abandoned_epoch(1).unwrap();
+    let log = simulation.read_transfers(None, None).unwrap();
+    assert!(!log.missing.contains(history, ShardId(1), epoch), "a shard without records has a gap");
 }
 
 #[test]
