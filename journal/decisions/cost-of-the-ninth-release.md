@@ -1,4 +1,4 @@
-# What the ninth release's first fixes cost
+# What the ninth release's fixes cost
 
 `07010da1` against `051e3d73`, alternated three times on 32 cores, with the profile `quick`. The later fixes of the quarantine, and those of the testers' finds, are not included.
 
@@ -31,3 +31,36 @@ The longest gap of `customer-slice` grew in both valid runs, which [quieter runs
 | Cores | 7.0 / 7.2 / 7.0 | 7.0 / 6.9 / 6.9 |
 
 The run with 162 ms is not traced. Its host was as quiet as the others', and its results were on time, so only snapshots were late.
+
+## At 72812393
+
+One further pair of `customer-slice` came first, and both runs were valid.
+
+| | `500a49f8` | `051e3d73` |
+|---|---|---|
+| Main number, ms | 33.6 | 33.0 |
+| Longest tick gap, ms | 59 | 52 |
+| Resume after the crash, ms | 164 | 121 |
+| Cores | 6.59 | 6.54 |
+
+Then `72812393` and `051e3d73` alternated three times on 32 cores, with the profile `quick`. All twelve runs were valid, with one rollback each.
+[The manual](../../docs/performance.md#ten-of-the-customers-servers) has the commands and each run. These are the medians and ranges.
+
+| | `72812393` | `051e3d73` |
+|---|---|---|
+| `customer-slice`: main number, ms | 33.5 (33.4–74.2) | 35.0 (32.8–36.4) |
+| Longest tick gap, ms | 59 (56–62) | 54 (52–66) |
+| Resume after the crash, ms | 160 (149–190) | 154 (144–170) |
+| Cores | 6.51 (6.45–6.60) | 6.54 (6.49–6.56) |
+| `local-250`: main number, ms | 157 (157–159) | 154 (153–190) |
+| Longest tick gap, ms | 71 (70–71) | 70 (70–71) |
+| Resume after the crash, ms | 778 (771–838) | 702 (702–838) |
+| Cores | 16.7 (16.5–16.9) | 16.5 (16.1–16.9) |
+| Peak memory, GB | 23.8 (23.8–24.0) | 23.4 (23.4–23.4) |
+
+- The fixes cost `local-250` 2% more memory. That is the only row whose ranges do not overlap.
+- No pair resumed sooner with the fixes: `customer-slice` took 5, 20 and 6 ms longer, and `local-250` 69, 77 and 1 ms.
+- The second run of `customer-slice` had a p99 of 74 ms in its first window, and 33 ms in the two others without a rollback. Like the 162 ms above, that is not traced. No run of `customer-slice` at `051e3d73` on this page exceeded 37 ms.
+- The processors waited 8, 13 and 31 s for their host during the pairs of workloads of `72812393`, and 2, 12 and 47 s during those of `051e3d73`, whose last `local-250` had the 190 ms.
+
+The fixes after `72812393` were not timed, and `peer-slice` was not repeated.

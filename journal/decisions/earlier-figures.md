@@ -212,3 +212,34 @@ All 39.5 million actions became durable. Times to `durable` are the highest p99 
 - The mean of 9.1 leaves out the servers on probation. Only the first 40 s of those three minutes had players.
 - The activation paused saving for 1.5 s, its own window had 1.7 s, and the command returned after 135 s. That run had **472 tick gaps** above 100 ms.
 - With every node up, two polls of `status` warned of a missing replica in 12 groups, both during a recount. Whether a store was behind is unknown.
+
+## One machine at fec58286
+
+These runs used the manual's [method and commands](../../docs/performance.md#method), and all were valid. `customer-slice`:
+
+| | `fec58286` | `7758c1f5` | Target |
+|---|---|---|---|
+| Main number, ms | 34 / 34 / 35 | 32 / 32 / 32 | 250 |
+| Window with the rollback, ms | 62 / 73 / 85 | 486 / 388 / 371 | |
+| Resume, ms | 192 / 176 / 176 | 573 / 464 / 454 | Half |
+| Until every object is resident, s | 7.2 / 7.0 / 7.1 | At the resume | |
+| Median to the result, ms | 7.6 / 7.6 / 7.6 | 5.4 / 5.4 / 5.4 | |
+| Longest tick gap, ms | 53 / 64 / 54 | 53 / 52 / 52 | 100 |
+| Cores, of which the game's logic takes 4.0 | **6.67 / 6.68 / 6.63** | 6.69 / 6.63 / 6.63 | 5.3 |
+| Those of gateways; servers; stores, in the second run | 0.77; 4.99; 0.71 | 1.14; 4.77; 0.52 | |
+| Archive writes, MB/s | 15.4 / 15.3 / 15.1 | 14.3 / 14.5 / 14.0 | 10% more |
+
+The newer benchmark gives the survivors the lost server's game logic, and its clients poll their sockets, which lowers the gateways' CPU time.
+
+`local-250`, where `fec58286` took 9% more CPU time:
+
+| | `fec58286` | `7758c1f5` | Target |
+|---|---|---|---|
+| Main number, ms | 156 / 158 / 156 | 165 / 158 / 159 | 250 |
+| Window with the rollback, ms | 929 / 584 / 578 | 588 / 574 / 550 | |
+| Resume, ms | 1,211 / 821 / 749 | 736 / 825 / 775 | |
+| Longest tick gap, ms | 74 / 71 / 71 | 98 / 71 / 70 | 100 |
+| Cores | **17.3 / 17.4 / 17.0** | 15.6 / 16.0 / 15.8 | 11.5 |
+| Those of gateways; servers; stores, in the second run | 5.4; 9.7; 2.0 | 5.3; 8.9; 1.5 | |
+| Archive writes, MB/s | 145 / 144 / 145 | 132 / 125 / 129 | |
+| Peak memory, GB | 25.3 / 24.9 / 24.7 | 21.3 / 21.2 / 21.2 | |
