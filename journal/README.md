@@ -27,7 +27,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A continuous backup is segments on top of ordinary copies](decisions/continuous-backup.md)
 - [Correlated storage faults in the simulator](decisions/correlated-storage-faults.md)
 - [What the fixes of the fourth to sixth releases cost together](decisions/cost-of-the-fixes.md)
-- [What the ninth release's first fixes cost](decisions/cost-of-the-ninth-release.md)
+- [What the ninth release's fixes cost](decisions/cost-of-the-ninth-release.md)
 - [The core is four crates](decisions/crates.md)
 - [Credentials by machine and role](decisions/credentials.md)
 - [The C# SDK's JSON library and threads](decisions/csharp-sdk.md)
@@ -329,10 +329,12 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 ## Bugs: gateway and sessions
 
 - [One broken link kept some players waiting for 12 s](bugs/gateway-and-sessions/broken-link-holds-players.md)
+- [The queued actions of a banned player kept starting](bugs/gateway-and-sessions/closed-connection-keeps-acting.md)
 - [A client never learned that the action which destroyed its actor was durable](bugs/gateway-and-sessions/destroyed-actor-outcome.md)
 - [An eviction hid the actions that old disks had lost](bugs/gateway-and-sessions/eviction-hides-lost-actions.md)
 - [A full gateway answered no health check](bugs/gateway-and-sessions/full-gateway-answers-no-health-check.md)
 - [A gateway was ready while the world was blocked](bugs/gateway-and-sessions/gateway-ready-while-blocked.md)
+- [A client got `history_lost` after it had already resumed on a fork's chosen branch](bugs/gateway-and-sessions/history-lost-after-forks-choice.md)
 - [The idle client of a destroyed actor was told after up to 25 s](bugs/gateway-and-sessions/idle-client-of-destroyed-actor.md)
 - [An invented `resume` passed `gateway.max_players`](bugs/gateway-and-sessions/invented-resume-passes-limit.md)
 - [A kicked client that lagged missed its error](bugs/gateway-and-sessions/kicked-client-misses-error.md)
@@ -340,6 +342,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Large replies exhausted a server](bugs/gateway-and-sessions/large-replies.md)
 - [A session that old disks had lost was reported as evicted](bugs/gateway-and-sessions/lost-session-reported-as-evicted.md)
 - [A player that disconnected while it migrated stayed online](bugs/gateway-and-sessions/migrating-player-stays-online.md)
+- [A client that follows an affinity hint can escape a kick (open)](bugs/gateway-and-sessions/move-escapes-kick.md)
 - [An older connection displaced a move, and a second move displaced a login](bugs/gateway-and-sessions/move-order.md)
 - [A result of an earlier release claimed to have started in its last epoch](bugs/gateway-and-sessions/old-result-claims-start-epoch.md)
 - [An abandoned session made each later action ask for a snapshot](bugs/gateway-and-sessions/old-session-requests-snapshots.md)
@@ -378,6 +381,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 
 ## Bugs: pages
 
+- [The page of a busy object said that the cluster does not answer](bugs/pages/busy-object-blames-cluster.md)
 - [The object page showed revoked transfers as valid, and escrow as holdings](bugs/pages/object-page-shows-revoked-transfers.md)
 - [The play page paid a stranger, paid twice, and guessed how an offer had ended](bugs/pages/play-page-pays-stranger.md)
 
@@ -402,8 +406,11 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A patch made systems run twice in a tick, or not at all](bugs/patches/patch-shifts-unfinished-systems.md)
 - [A patch could add a handler or change a reply unnoticed](bugs/patches/patch-signatures.md)
 - [A patch showed connected players as offline](bugs/patches/players-offline-after-patch.md)
+- [`patch prepare` on every machine delayed `durable`, and took minutes](bugs/patches/prepare-everywhere-stalls-durable.md)
 - [`patch prepare` on every machine saturated the leader](bugs/patches/prepare-saturates-leader.md)
+- [A patch moved a system's quarantine, and its undo kept one](bugs/patches/quarantine-across-patches.md)
 - [A quarantine outlasted the rolling patch that corrected its handler](bugs/patches/quarantine-after-rolling-patch.md)
+- [After `manager recover`, a replaced build ran the world](bugs/patches/recover-runs-replaced-build.md)
 - [A refused upgrade converts the world's files (partly fixed)](bugs/patches/refused-upgrade-converts-files.md)
 - [`repair component` and `snapshot history` misread a row of another layout](bugs/patches/repair-ignores-layouts.md)
 - [`repair component` recorded no layout sample](bugs/patches/repair-records-no-sample.md)
@@ -413,6 +420,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A prepared patch changes the transport's mode (open)](bugs/patches/standbys-change-transport.md)
 - [A patch made a restart's drain permanent, and a replacement copied standbys](bugs/patches/standbys-in-restarts-and-replacements.md)
 - [Three starts went wrong around a live patch](bugs/patches/starts-after-patch-and-power-failure.md)
+- [A machine that missed a stopped patch of code joins with the old build](bugs/patches/stopped-patch-replaces-no-build.md)
 - [An index that could not be built passed the patch check](bugs/patches/unbuildable-index.md)
 - [Values committed that could not be read back, or read back as others](bugs/patches/unreadable-values.md)
 - [Three ways around the check before an engine's upgrade](bugs/patches/upgrade-check-skipped.md)
@@ -429,6 +437,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [After a handoff from a lossy machine, snapshots waited for that machine's store](bugs/replica-groups/handoff-leaves-replica-gap.md)
 - [`status` advised deleting snapshots that running stores held](bugs/replica-groups/intact-snapshots-reported-lost.md)
 - [A store whose syncs fail intermittently is not replaced](bugs/replica-groups/intermittent-errors-keep-store.md)
+- [A store that was cut off only from the other stores was not replaced](bugs/replica-groups/isolated-store-never-replaced.md)
 - [A store that stayed over 500 ms behind was not replaced](bugs/replica-groups/lagging-store-never-replaced.md)
 - [A slow store was never replaced if some of its writes exceeded the failure timeout](bugs/replica-groups/latency-spike-keeps-slow-store.md)
 - [Two lost disks during a handoff stopped saving for good](bugs/replica-groups/lost-disks-during-handoff.md)
@@ -489,6 +498,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The C# SDK paid 64 for `0100`](bugs/sdks/csharp-sdk-accepts-javascript.md)
 - [The SDKs reported a revoked action as durable after the notice of the restore](bugs/sdks/durable-after-revocation.md)
 - [A keyframe in parts never arrived on a link with periodic stalls](bugs/sdks/fragments-reset-silence-timeout.md)
+- [An infinite timeout expired at once in TypeScript and C#](bugs/sdks/infinite-timeout-expires-at-once.md)
 - [Clients tried each gateway of a lost zone in turn](bugs/sdks/lost-zone-delays-reconnect.md)
 - [A deeply nested reply stopped the Python client](bugs/sdks/nested-reply-stops-python.md)
 - [A Node.js program does not exit after `close` if a gateway is silent](bugs/sdks/node-close-hangs.md)
@@ -518,8 +528,10 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Large replies could keep deferred messages waiting without bound](bugs/servers-and-transport/deferred-messages-starve.md)
 - [A stop overloaded three machines, which then could not be emptied](bugs/servers-and-transport/evacuation-waits-for-cold-rows.md)
 - [Evacuations kept the balancer from finishing any move](bugs/servers-and-transport/evacuations-starve-balancer.md)
+- [A load of cold rows does not finish on a saturated link](bugs/servers-and-transport/fetch-restarts-on-slow-link.md)
 - [A replaced client missed its error, and displaced the newer login](bugs/servers-and-transport/fragment-pings-hide-replaced.md)
 - [A disk that another program filled stopped the manager on it](bugs/servers-and-transport/full-disk-stops-manager.md)
+- [A full snapshot kept up to another `server.max_resident_bytes` in memory](bugs/servers-and-transport/full-snapshot-exceeds-resident-limit.md)
 - [250 servers on one host have tick gaps when a machine crashes](bugs/servers-and-transport/gaps-at-a-crash-of-250-servers.md)
 - [One broken link between two machines cost several rollbacks](bugs/servers-and-transport/idle-links-roll-back-again.md)
 - ["Idle, all saved" was shown with an action unsaved](bugs/servers-and-transport/idle-while-unsaved.md)
@@ -528,6 +540,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [Each read of a local socket zeroed the rest of its frame's buffer](bugs/servers-and-transport/local-read-zeroes-frame.md)
 - [Over 1 GiB of messages in flight to one shard stopped saving](bugs/servers-and-transport/messages-in-flight-exceed-frame.md)
 - [Misses and standbys exceeded the memory limit](bugs/servers-and-transport/misses-exceed-memory-limits.md)
+- [Compressible rows beside random ones streamed in large chunks](bugs/servers-and-transport/mixed-rows-stream-in-large-chunks.md)
 - [A gateway listened on only one address of its name](bugs/servers-and-transport/name-with-two-addresses.md)
 - [A new leader admitted a partitioned server, which cost another rollback](bugs/servers-and-transport/new-leader-admits-partitioned-server.md)
 - [Faults of gateways alone caused a rollback](bugs/servers-and-transport/one-way-route-to-leader.md)
@@ -536,7 +549,9 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The other members of a parent control group did not count toward its memory limit](bugs/servers-and-transport/parent-control-group-memory.md)
 - [A paused or isolated survivor continued an unfinished `manager recover`](bugs/servers-and-transport/paused-survivor.md)
 - [Probation could exhaust the other machines' memory](bugs/servers-and-transport/probation-ignores-memory.md)
+- [Probations churn at the limit](bugs/servers-and-transport/probations-churn-at-the-limit.md)
 - [Servers stayed overfull after a zone's return](bugs/servers-and-transport/refill-leaves-servers-overfull.md)
+- [`server.max_resident_bytes` turned off the memory check of moves and failovers](bugs/servers-and-transport/resident-limit-disables-memory-check.md)
 - [A healthy machine stayed slow until its gateway restarted](bugs/servers-and-transport/retransmission-sample-never-expires.md)
 - [Lost durable actions looked like an eviction](bugs/servers-and-transport/revocation-reported-as-eviction.md)
 - [A rollback gave a shard to a server that could not reach its stores](bugs/servers-and-transport/rollback-ignores-store-links.md)
@@ -580,12 +595,15 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A misread record file counted as damaged, and was overwritten](bugs/store/misread-record-files.md)
 - [Misses competed with play after a large loss or a patch](bugs/store/misses-saturate-hosts.md)
 - [`manager recover` lost a durable payment although a sync marker proved that a file was missing](bugs/store/missing-file-despite-marker.md)
+- [A store reused the name of a file that was missing for a while](bugs/store/missing-file-name-reused.md)
 - [Two stores without space to move the blocks behind a damaged frame stop saving (open)](bugs/store/no-space-behind-damaged-frame.md)
 - [Drains, removals and new disks lost transfer records](bugs/store/planned-operations-lose-transfers.md)
 - [An empty frame hid that every delta failed](bugs/store/probe-hides-failing-writes.md)
 - [Transient read errors in an oversized file fill a store](bugs/store/read-errors-fill-low-store.md)
 - [A store with slow reads never removed its eight newest files](bugs/store/read-probe-keeps-files.md)
 - [A store's refill was quadratic in the retained snapshots](bugs/store/refill-quadratic-in-snapshots.md)
+- [Rows from an old disk ended every fallback query](bugs/store/refused-rows-end-every-fallback.md)
+- [The renewal of `file-id` wrote into another directory](bugs/store/renewal-writes-into-other-directory.md)
 - [A slow store held a new world's bases twice](bugs/store/repair-duplicates-first-bases.md)
 - [Repair ignored its rate limit between infrequent snapshots](bugs/store/repair-ignores-rate-limit.md)
 - [A full snapshot or a drain that did not fit waited for good](bugs/store/request-that-does-not-fit-hangs.md)
@@ -626,15 +644,19 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A bot of the demo sometimes never accepted an offer](bugs/tests/bot-misses-offer.md)
 - [The checker waited for the end of a correct warning](bugs/tests/checker-awaits-end-of-memory-warning.md)
 - [The simulator required a cut that a second recovery had abandoned](bugs/tests/checker-keeps-abandoned-recovered-cut.md)
+- [The checker could not upgrade a killed cluster of the previous release](bugs/tests/checker-upgrade-blocks-after-kill.md)
 - [Two checks excused more than their cause explains](bugs/tests/checks-excuse-too-much.md)
 - [Several tests had lost strictness in a fix](bugs/tests/checks-lost-strictness.md)
 - [Disk stalls outranked the paused server in a test of the dashboard](bugs/tests/dashboard-test-disk-stalls.md)
+- [The product defined the simulator's excuse for disputed epochs](bugs/tests/disputed-epochs-excuse-themselves.md)
 - [A test ran `down` during a rollback](bugs/tests/down-test-during-rollback.md)
+- [Several excuses outlasted the faults that explain them](bugs/tests/excuses-outlast-their-faults.md)
 - [Injected faults had no proof of their effect, and four had little or none](bugs/tests/faults-without-proof-of-effect.md)
 - [Three stored formats had no committed archive](bugs/tests/formats-without-archive.md)
 - [A patch test could not remove its cluster directory](bugs/tests/patch-test-cannot-remove-directory.md)
 - [A test of `up` stopped the world before its types were fixed](bugs/tests/patch-test-precedes-first-snapshot.md)
 - [A browser test pressed beside a button that was scrolled out of sight](bugs/tests/press-misses-scrolled-button.md)
+- [A release build takes far longer than the README said](bugs/tests/release-build-uses-one-core.md)
 - [An old client's move to another gateway displaced a newer login](bugs/tests/replaced-client-test-race.md)
 - [Three replaced tests no longer covered their symptoms](bugs/tests/replaced-tests-missed-symptoms.md)
 - [A test of `backup push` assumed that the leader stays](bugs/tests/resume-test-assumes-one-leader.md)
@@ -646,6 +668,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The simulator's exceptions were wider than their causes](bugs/tests/simulator-exceptions-too-wide.md)
 - [The simulator accepted one copy of a recovery's base without an end](bugs/tests/simulator-excuses-single-copy.md)
 - [The simulator missed a repair by a store with a flipped bit](bugs/tests/simulator-misses-repair-of-corrupt-store.md)
+- [The simulator took a complete snapshot for one that never had a quorum](bugs/tests/simulator-misses-unannounced-pin.md)
 - [The simulator took a snapshot in pieces for lost](bugs/tests/simulator-reads-one-replica.md)
 - [The simulator rejected a documented rollback](bugs/tests/simulator-rejects-rewrite-after-stopped-group.md)
 - [The simulator forgot a fault that still explained a rollback](bugs/tests/simulator-stale-cut-ends-excuse.md)
@@ -674,6 +697,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [The first tick after a rollback had no priority](bugs/ticks-and-game-api/first-tick-priority.md)
 - [Unclaimed assets made `repair` fail at random](bugs/ticks-and-game-api/full-zone-object-blocks-calls.md)
 - [Generic event types shared a name](bugs/ticks-and-game-api/generic-event-names.md)
+- [A row that grew within an epoch did not count toward the journal's size](bugs/ticks-and-game-api/grown-rows-escape-journal-size.md)
 - [Two long handlers rolled the world back](bugs/ticks-and-game-api/heartbeat-after-long-handler.md)
 - [A hot handler grew a nonresident object beyond its size limit (partly open)](bugs/ticks-and-game-api/hot-handler-passes-size-limit.md)
 - [The id of a failed handler was generated again](bugs/ticks-and-game-api/id-of-failed-handler.md)
@@ -683,11 +707,13 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [An idle world lost its time](bugs/ticks-and-game-api/idle-world-loses-time.md)
 - [A job that ended its process without notice was not quarantined](bugs/ticks-and-game-api/job-ends-its-process.md)
 - [The results of jobs exhausted a server's memory](bugs/ticks-and-game-api/job-results-exhaust-memory.md)
+- [A job that crashes on a thread that it has started costs several rollbacks (open)](bugs/ticks-and-game-api/job-thread-ends-process.md)
 - [A keyed initializer could not migrate its object for a hot request](bugs/ticks-and-game-api/keyed-initializer-of-hot-request.md)
 - [The migration of a large object stalls the tick thread](bugs/ticks-and-game-api/large-migration-stalls-ticks.md)
 - [Splits did not relieve a cell whose ticks were late (partly open)](bugs/ticks-and-game-api/late-cell-migrates-slowly.md)
 - [A new space repeated ticks for a member that had arrived first, and an empty one could tick](bugs/ticks-and-game-api/late-space-repeats-ticks.md)
 - [A large ledger stalled ticks at each snapshot](bugs/ticks-and-game-api/ledger-stalls-ticks.md)
+- [An object whose cold rows took over 200 ticks made up for none of them](bugs/ticks-and-game-api/long-miss-skips-all-ticks.md)
 - [A rate limit with the longest period limited nothing](bugs/ticks-and-game-api/longest-rate-period-overflows.md)
 - [A fatal handler on a new object was never quarantined](bugs/ticks-and-game-api/new-objects-escape-quarantine.md)
 - [A continuation whose first run was overloaded stranded its escrow](bugs/ticks-and-game-api/overloaded-continuation-strands-escrow.md)
@@ -699,6 +725,8 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 - [A reply's items escaped the limit on messages](bugs/ticks-and-game-api/reply-item-size.md)
 - [A player's text ended every gateway, or blocked a zone's outbox](bugs/ticks-and-game-api/reserved-json-key.md)
 - [A resumed tick reported no skipped ticks](bugs/ticks-and-game-api/resumed-tick-forgets-skipped-count.md)
+- [Other handlers could spend the assets of a reply whose continuation waited for a retry](bugs/ticks-and-game-api/retry-loses-reply-assets.md)
+- [A serializer that the engine called hung every server](bugs/ticks-and-game-api/serializers-escape-watchdog.md)
 - [A moving shard skipped ticks](bugs/ticks-and-game-api/shard-skips-ticks.md)
 - [Large objects that migrated at once rolled the world back](bugs/ticks-and-game-api/simultaneous-large-migrations.md)
 - [A slow commit rolled the world back without end](bugs/ticks-and-game-api/slow-commit-escapes-watchdog.md)
@@ -722,7 +750,7 @@ time; [the manual](../README.md#documentation) describes the present. `scripts/i
 
 ## Bugs: transfer log
 
-- [Two branches of a fork disagree on one epoch of their common history (open)](bugs/transfer-log/branches-disagree-on-an-epoch.md)
+- [Two branches of a fork disagree on one epoch of their common history (partly open)](bugs/transfer-log/branches-disagree-on-an-epoch.md)
 - [A forward step of the clock expired records a day early](bugs/transfer-log/clock-step-expires-records.md)
 - [The records of a failed write counted as a copy](bugs/transfer-log/failed-write-counts-as-copy.md)
 - [`transfers follow` forgot the stores' addresses after a pause of its consumer](bugs/transfer-log/follower-forgets-stores.md)

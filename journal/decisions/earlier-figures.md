@@ -243,3 +243,11 @@ The newer benchmark gives the survivors the lost server's game logic, and its cl
 | Those of gateways; servers; stores, in the second run | 5.4; 9.7; 2.0 | 5.3; 8.9; 1.5 | |
 | Archive writes, MB/s | 145 / 144 / 145 | 132 / 125 / 129 | |
 | Peak memory, GB | 25.3 / 24.9 / 24.7 | 21.3 / 21.2 / 21.2 | |
+
+`peer-slice`, where Flink's first run alternated with the others:
+
+| | `fec58286` | `6ec1ebd` | Flink | Target |
+|---|---|---|---|---|
+| Main number, ms (Flink: p99) | 18.5 / 18.0 / 17.7 | 34.4 / 22.2 / 22.2 | 96 / 78 | Half of Flink's |
+| Cores | 2.22 / **2.32** / 2.23 | 3.04 / 3.05 / 3.13 | 9.2 / 9.2 | A quarter |
+| Resume, ms | 119 / 115 / 140 | 208 / 387 / 414 | 1,100 / 1,030 | Half |

@@ -552,6 +552,29 @@ so it judged no tick gap, and ignored warnings of starvation.
 One reproduction fails as it always has, with a cold start from old disks. Two did not pass beside the test suite, and passed alone without a fix: one timed out, and in the other
 a partition of 0.8 s put a server on probation. That one is not traced.
 
+## The ninth release
+
+Models that had written none of the code made these checks. Their host was busy, so no record was judged for tick gaps.
+
+| Check | Commit | Result |
+|---|---|---|
+| Records of clients' requests under faults | `500a49f8` | 11 runs, 169 faults and 162,804 durable actions, with no violation |
+| The same with eviction | `19faca70` | 2 runs, 23 faults and about 19,500 durable actions, with no violation |
+| The demo from a clean clone, and the first guide with a git dependency | `45bf9220` | Passed. The guide's first run failed at `down`, at a load average above 360. |
+| The examples and the checker's game of `051e3d73`, unchanged; its five SDKs | `45bf9220` | They compile and run; 302 of 302 tests pass |
+| Seven golden worlds and eight backups of formats 1 to 6; an upgrade from `051e3d73` under load | `45bf9220` | All open whole |
+
+The developers ran these:
+
+| Check | Commit | Result |
+|---|---|---|
+| 316 reproductions of earlier bugs, at load averages of up to 680 | `500a49f8` | 288 passed; see below |
+| `soak.toml`, 30 minutes with six crashes, beside other work | `2d6bb4d8` | Valid. All 1,511,702 actions became durable, the longest tick gap was 86 ms, and the main number 328 ms. |
+| 1,500 new seeds of the simulator | `2aa5b337` | None failed |
+
+Of the other 28 reproductions, 25 had lacked a tool, missed a time limit or missed their fault, and passed when a tester repeated them. One needed a longer timeout, and two had to delete `file-id` to cause their fork.
+One [still fails](../bugs/servers-and-transport/fetch-restarts-on-slow-link.md). Two that start hundreds of processes are undecided: one did not finish its setup, and one passed only with a longer wait.
+
 ## Faults, scenarios and defects at 45e9bd8
 
 A release build ran on 8 of 32 cores, which other work shared, at a load average of 130 to 330.

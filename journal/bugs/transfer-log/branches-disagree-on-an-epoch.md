@@ -30,7 +30,7 @@ A cursor that has passed the epochs gets a gap. Repeating their records would du
 
 **Tests.** `the_records_of_a_disputed_epoch_are_revoked_unless_the_chosen_branch_has_completed_it`, `a_late_store_does_not_prove_that_a_disputed_epoch_has_no_records`,
 `a_fork_has_no_disputed_epoch_if_both_branches_have_completed_the_same_ones`, and two of the cursor in `feed.rs`. They replace two expected failures, which demanded a log without a gap.
-The simulator's check accepts a gap in disputed epochs, [within limits](../tests/disputed-epochs-excuse-themselves.md). The fork has not been run on real processes.
+The simulator's check accepts a gap in disputed epochs, [within limits](../tests/disputed-epochs-excuse-themselves.md). A tester chose each branch of such a fork on real processes, and the records matched the exports.
 
 **Cost.** A shard without records in those epochs has a gap there until they expire, as `known_issue_a_shard_without_records_in_a_disputed_epoch_has_no_gap` shows. The stores of the first branch do not copy the records, and a new store may copy their empty coverage.
 The records can thus have fewer than three copies, and their loss shows as that gap.
