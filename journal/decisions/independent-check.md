@@ -560,6 +560,7 @@ Models that had written none of the code made these checks. Their host was busy,
 |---|---|---|
 | Records of clients' requests under faults | `500a49f8` | 11 runs, 169 faults and 162,804 durable actions, with no violation |
 | The same with eviction | `19faca70` | 2 runs, 23 faults and about 19,500 durable actions, with no violation |
+| The same after the last fix, with patches, restores, subscriptions, bans and the transfer log, but without backups, forks, spaces or jobs | `15a4cac9` | 36 runs, 447 faults and 410,926 durable actions, with no violation. Four runs logged the refusal of outdated cold rows. |
 | The demo from a clean clone, and the first guide with a git dependency | `45bf9220` | Passed. The guide's first run failed at `down`, at a load average above 360. |
 | The examples and the checker's game of `051e3d73`, unchanged; its five SDKs | `45bf9220` | They compile and run; 302 of 302 tests pass |
 | Seven golden worlds and eight backups of formats 1 to 6; an upgrade from `051e3d73` under load | `45bf9220` | All open whole |
@@ -569,6 +570,7 @@ The developers ran these:
 | Check | Commit | Result |
 |---|---|---|
 | 316 reproductions of earlier bugs, at load averages of up to 680 | `500a49f8` | 288 passed; see below |
+| 293 of them again, without those that start the most processes | `15a4cac9` | 287 passed. Three lacked a tool, two missed their fork, and one failed as before. |
 | `soak.toml`, 30 minutes with six crashes, beside other work | `2d6bb4d8` | Valid. All 1,511,702 actions became durable, the longest tick gap was 86 ms, and the main number 328 ms. |
 | 1,500 new seeds of the simulator | `2aa5b337` | None failed |
 

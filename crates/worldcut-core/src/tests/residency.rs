@@ -351,7 +351,7 @@ fn objects_of_uneven_size_do_not_inflate_the_pinned_rows() {
             let length = if index == large_index { 100_000 } else { 1_000 };
             shard.table.write_row(object, key, Some(Value::from(&vec![0; length][..])));
             match (index == large_index) == is_large_pinned {
-                true => _ = shard.table.write_row(object, RowKey::TICKING, Some(Value::EMPTY)),
+                true => shard.table.write_row(object, RowKey::TICKING, Some(Value::EMPTY)),
                 false => expected += length as u64,
             }
         }
